@@ -12,6 +12,14 @@
 
 namespace zomara {
 
+struct BreakerWiring {
+  std::uint32_t counter_id = 1;  ///< It is not 0, and changes with the operation counter's source.
+  bool has_outputs = false;      ///< A breaker without them is never written.
+  /// Every opening by a crew or a protection sets `BreakerReading::is_close_blocked`, or disables
+  /// the close output.
+  bool is_close_supervised = false;
+};
+
 /// Sets or resets the trip or the close output of a breaker.
 struct OutputWrite {
   FeederId feeder{};
@@ -34,9 +42,8 @@ class BreakerPort {
 
   virtual GridTime get_time() const = 0;
 
-  /// Declares a breaker before its first reading. `counter_id` is not 0, and changes with the
-  /// source of its operation counter. A breaker without outputs is never written.
-  virtual void add_breaker(FeederId feeder, std::uint32_t counter_id, bool has_outputs) = 0;
+  /// Declares a breaker before its first reading.
+  virtual void add_breaker(FeederId feeder, const BreakerWiring& wiring) = 0;
 
   /// `reading` held at some instant from `request_time` to `response_time`, and is absent if the
   /// inputs were invalid. A driver that receives events also repeats the newest reading in each
@@ -47,7 +54,8 @@ class BreakerPort {
   virtual void add_response() = 0;
   virtual bool is_reachable(FeederId feeder, GridTime now) const = 0;
 
-  /// Returns the most urgent write that the interlocks permit now. Send it at once.
+  /// Returns the most urgent write that the interlocks permit now. Send it at once. Call it
+  /// after `notify_command`, and after each reading.
   virtual std::optional<OutputWrite> begin_pulse() = 0;
   /// Whether the output is due to be reset at `time`.
   virtual bool is_pulse_complete(FeederId feeder, BreakerOperation operation,

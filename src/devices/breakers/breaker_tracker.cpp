@@ -13,6 +13,8 @@ constexpr Duration max_trip_delay = 2s;
 /// A trip that waited for a failover is still written this late. Concentrators replace a silent
 /// relay no sooner than 150 ms after its command's expiry.
 constexpr Duration failover_allowance = 60ms;
+/// From a response until the same thread sends its next request. It is less than a poll period.
+constexpr Duration max_dispatch_delay = sample_period / 2;
 
 bool is_automatic_trip(const BreakerCommand& command) {
   return command.operation == BreakerOperation::open && command.mode != TripMode::operator_command;
@@ -30,7 +32,7 @@ BreakerTracker::BreakerTracker(const CounterRecord& saved, double peak_mw)
 void BreakerTracker::add_measurement(GridTime time, const Measurement& measurement) {
   const std::optional<GridTime> opening_time = evidence_.load.add_sample(time, measurement);
   if (evidence_.load.get_interruption_time() == time) {
-    verdict_.apply_event(OpeningVerdict::LoadStopped{time});
+    verdict_.apply_event(OpeningVerdict::LoadStopped{evidence_.load.get_last_load_time(), time});
   }
   add_load_openings(time, cycles_.add_sample(time, opening_time, evidence_));
 }
@@ -53,7 +55,8 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   add_load_openings(now, cycles_.take_fast_reclosings(poll, previous_count, evidence_));
   if (!reading.is_open) {
     verdict_.apply_event(OpeningVerdict::ClosingRead{});
-  } else if (may_have_reopened(poll, evidence_, counter_)) {
+  } else if (!is_close_supervised_ || reading.is_close_blocked ||
+             may_have_reopened(poll, evidence_, counter_)) {
     verdict_.apply_event(OpeningVerdict::ObservationLost{});
   }
   apply_counter(poll);
@@ -63,7 +66,7 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
 void BreakerTracker::apply_position(const Poll& poll, GridTime first_read_time) {
   const std::uint32_t reopening_count = cycles_.take_reopening(poll, evidence_);
   if (poll.reading.is_open && !evidence_.movements.is_open()) {
-    const OpeningAttribution attribution = attribute_opening(first_read_time, evidence_);
+    const OpeningAttribution attribution = attribute_opening(poll, first_read_time, evidence_);
     verdict_.apply_event(attribution.event);
     if (attribution.may_precede_trip) {
       verdict_.apply_event(OpeningVerdict::ObservationLost{});
@@ -91,6 +94,11 @@ void BreakerTracker::finish_poll(const Poll& poll, std::uint32_t previous_count)
   const GridTime now = poll.time;
   const GridTime previous_time = evidence_.polls.get_read_time();
   const bool has_moved = evidence_.movements.get_count() != previous_count;
+  // The relay dates the end of a gap by the first known sample, and samples are later than polls.
+  if (!has_moved && poll.reading.is_open &&
+      now - evidence_.polls.get_observed_time() > device_timeout) {
+    unknown_until_sample_ = poll.request_time - 1ns;
+  }
   evidence_.polls.add_accepted_poll(poll);
   const bool has_trip_interrupted_load = evidence_.has_trip_interrupted_load();
   if (has_moved) {
@@ -173,6 +181,8 @@ BreakerCommand BreakerTracker::inherit_command(GridTime now, BreakerCommand comm
   // The previous gateway may not have saved the beginning of its pulse.
   if (now <= command.expiry + max_trip_delay + device_timeout) {
     set_coil_state(command.operation, true);
+    // A command for another state may have replaced the one that was written.
+    is_coil_on_ = matches_state(command) ? is_coil_on_ : std::array{true, true};
   }
   if (!matches_state(command)) {
     return command;
@@ -257,7 +267,13 @@ bool BreakerTracker::accepts_command(GridTime now, const BreakerCommand& command
   return (now <= command.expiry || is_queued_trip) &&
          status.state == BreakerState{command.operation_count, is_close} &&
          (!is_close || (status.is_saved && status.is_known && !is_close_locked(now) &&
+                        !evidence_.polls.is_close_blocked() &&
                         (!verdict_.is_unobserved() || command.may_close_unobserved)));
+}
+
+bool BreakerTracker::has_fresh_reading(GridTime now) const {
+  return now - evidence_.polls.get_request_time() < min_closed_time ||
+         now - evidence_.polls.get_read_time() <= max_dispatch_delay;
 }
 
 bool BreakerTracker::is_close_locked(GridTime now) const {

@@ -25,6 +25,9 @@ class BreakerTracker {
   void set_breaker_times(const SystemOptions& options) {
     evidence_.trip_timer.set_breaker_times(options);
   }
+  /// See `BreakerWiring`. Without that, a local opening at the moment of a trip has the same inputs
+  /// as the trip's own, so every opening is unobserved.
+  void set_close_supervised(bool is_supervised) { is_close_supervised_ = is_supervised; }
 
   void add_measurement(GridTime time, const Measurement& measurement);
 
@@ -70,6 +73,9 @@ class BreakerTracker {
   /// or lacks the permission to close an unobserved breaker. An automatic trip that arrived in time
   /// waits for a device that keeps responding.
   bool accepts_command(GridTime now, const BreakerCommand& command) const;
+  /// Whether the newest reading is too recent to hide a closing and an opening, or is the newest
+  /// that a slow device can give.
+  bool has_fresh_reading(GridTime now) const;
 
  private:
   /// Counts the movements that `poll` and the load show.
@@ -82,6 +88,7 @@ class BreakerTracker {
   bool is_close_locked(GridTime now) const;
   bool matches_state(const BreakerCommand& command) const;
 
+  bool is_close_supervised_ = true;
   BreakerEvidence evidence_;
   CounterFollower counter_;
   LoadCycleDetector cycles_;

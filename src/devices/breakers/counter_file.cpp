@@ -60,11 +60,12 @@ CounterRecords parse_counter_file(std::string_view text, const std::string& file
     record.baseline = read_baseline(row, "baseline_counter", "baseline_count");
     record.previous_baseline = read_baseline(row, "previous_counter", "previous_count");
     if (row.has_value("close_s")) {
-      record.counter_id = row.get_integer("counter_id", count_range);
       record.is_opening_explained = row.get_boolean("is_opening_explained");
       record.close_time = GridTime(from_seconds(row.get_number("close_s", {0, 9e9})));
       record.is_coil_on = {row.get_boolean("is_trip_coil_on"), row.get_boolean("is_close_coil_on")};
     }
+    record.counter_id =
+        row.has_value("counter_id") ? row.get_integer("counter_id", count_range) : 0;
     record.is_unobserved = row.has_value("is_unobserved") && row.get_boolean("is_unobserved");
   }
   return records;

@@ -49,7 +49,7 @@ void MovementLedger::apply_event(const Event& event) {
                              (count_ - provisional->first_read_count)
                        : fleet_count;
           previous_count_ = count_;
-          saved_count_ = fleet.is_saved ? fleet_count : saved_count_;
+          saved_count_ = std::max(saved_count_, fleet.is_saved ? fleet_count : 0);
         }
         phase_ = Confirmed{};
       },

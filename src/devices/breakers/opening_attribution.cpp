@@ -12,7 +12,8 @@ constexpr Duration max_timing_error = 100ms;
 
 }  // namespace
 
-OpeningAttribution attribute_opening(GridTime read_time, const BreakerEvidence& evidence) {
+OpeningAttribution attribute_opening(const Poll& poll, GridTime read_time,
+                                     const BreakerEvidence& evidence) {
   const std::optional<GridTime> interruption_time = evidence.find_interruption_time();
   const GridTime time = std::min(read_time, interruption_time.value_or(read_time));
   const GridTime write_time = evidence.command.get_effect_window().first_time;
@@ -23,11 +24,18 @@ OpeningAttribution attribute_opening(GridTime read_time, const BreakerEvidence& 
       interruption_time &&
       (*interruption_time < write_time + evidence.trip_timer.get_min_trip_time() ||
        (time > deadline && evidence.load.get_last_flow_time() >= deadline));
-  const bool is_explained = evidence.command.explains_opening(time) && !is_refuted_by_load &&
+  const bool is_explained = !poll.reading.is_close_blocked &&
+                            evidence.command.explains_opening(time) && !is_refuted_by_load &&
                             time <= deadline + device_timeout;
   const Duration timing_error = read_time - std::min(evidence.polls.get_request_time(), time);
+  const GridTime closed_time = evidence.polls.get_newest_poll()
+                                   ? evidence.polls.get_request_time()
+                                   : evidence.polls.get_observed_time();
+  const bool needs_load =
+      is_explained && (time > deadline || (!interruption_time && closed_time < write_time));
   return {.event = {is_explained, timing_error <= max_timing_error,
-                    is_explained && time > deadline ? std::optional(deadline) : std::nullopt},
+                    needs_load ? std::optional(OpeningVerdict::TripInterval{write_time, deadline})
+                               : std::nullopt},
           .time = time,
           .may_precede_trip =
               is_explained && interruption_time && evidence.load.get_last_load_time() < write_time};

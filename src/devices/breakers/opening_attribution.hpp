@@ -14,8 +14,9 @@ struct OpeningAttribution {
   bool may_precede_trip = false;
 };
 
-/// Describes an opening that the poll of `read_time` was the first to show.
-OpeningAttribution attribute_opening(GridTime read_time, const BreakerEvidence& evidence);
+/// Describes an opening that `poll` shows, and the poll of `read_time` was the first to show.
+OpeningAttribution attribute_opening(const Poll& poll, GridTime read_time,
+                                     const BreakerEvidence& evidence);
 
 /// Whether the breaker, which `poll` shows open, may have closed and opened again since it was last
 /// observed. `evidence` has the position of `poll`, and the previous poll as its newest.

@@ -16,14 +16,16 @@ void OpeningVerdict::apply_event(const Event& event) {
       [&](const OpeningRead& opening) {
         is_explained_ = opening.is_explained;
         is_timed_ = opening.is_timed;
-        if (opening.load_deadline && !is_unobserved()) {
-          phase_ = AwaitingLoad{*opening.load_deadline};
+        if (opening.unconfirmed_interval && !is_unobserved()) {
+          phase_ = AwaitingLoad{*opening.unconfirmed_interval};
         }
       },
       [&](const OpeningMissed& /*opening*/) { is_explained_ = is_timed_ = false; },
       [&](const LoadStopped& load) {
         if (const auto* awaiting = std::get_if<AwaitingLoad>(&phase_)) {
-          phase_ = load.time <= awaiting->deadline ? decltype(phase_)(Observed{}) : Unobserved{};
+          const bool is_in_time = load.last_load_time >= awaiting->interval.write_time &&
+                                  load.time <= awaiting->interval.deadline;
+          phase_ = is_in_time ? decltype(phase_)(Observed{}) : Unobserved{};
         }
       },
       [&](const ObservationLost& /*loss*/) { phase_ = Unobserved{}; },

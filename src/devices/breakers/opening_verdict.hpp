@@ -9,21 +9,28 @@ namespace zomara {
 /// What is known about the cause of a breaker's newest opening. A restore closes it without being
 /// given its name only if it `is_explained`, and not `is_unobserved`.
 ///
-///     Observed --OpeningRead, later than a trip explains--> AwaitingLoad
+///     Observed --OpeningRead, at a time that need not be the trip's--> AwaitingLoad
 ///     AwaitingLoad --LoadStopped in time--> Observed
-///     any --ObservationLost, LoadStopped too late--> Unobserved
+///     any --ObservationLost, LoadStopped at another time--> Unobserved
 ///     any --ClosingRead--> Observed
 class OpeningVerdict {
  public:
+  /// A trip stops the load between these times.
+  struct TripInterval {
+    GridTime write_time;
+    GridTime deadline;
+  };
+
   struct OpeningRead {
     bool is_explained;
     bool is_timed;  ///< See `Sample::untimed_openings`.
-    /// If the contacts were later than the trip explains: when its load must have stopped.
-    std::optional<GridTime> load_deadline;
+    /// Set if the contacts alone do not show that the breaker opened in this interval.
+    std::optional<TripInterval> unconfirmed_interval;
   };
   /// The newest opening is one that no poll of this gateway showed.
   struct OpeningMissed {};
   struct LoadStopped {
+    GridTime last_load_time;
     GridTime time;
   };
   /// Somebody else may have operated the breaker.
@@ -41,9 +48,9 @@ class OpeningVerdict {
 
  private:
   struct Observed {};
-  /// Without the load, late contacts cannot be told from a later local opening.
+  /// Only the load can tell the trip's opening from an earlier or later local one.
   struct AwaitingLoad {
-    GridTime deadline;
+    TripInterval interval;
   };
   struct Unobserved {};
 

@@ -34,6 +34,7 @@ class PollHistory {
   std::optional<std::uint16_t> get_counter() const {
     return newest_ ? newest_->reading.counter : std::nullopt;
   }
+  bool is_close_blocked() const { return newest_ && newest_->reading.is_close_blocked; }
   GridTime get_request_time() const { return newest_ ? newest_->request_time : GridTime(); }
   GridTime get_read_time() const { return newest_ ? newest_->time : GridTime(); }
   /// Of the poll before the newest.

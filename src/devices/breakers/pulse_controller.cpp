@@ -34,6 +34,10 @@ void PulseController::queue_command(GridTime now, const BreakerCommand& command,
 }
 
 std::optional<OutputWrite> PulseController::begin_pulse(GridTime now, BreakerTracker& tracker) {
+  if (command_ && command_->operation == BreakerOperation::close && now <= command_->expiry &&
+      !tracker.has_fresh_reading(now)) {
+    return std::nullopt;
+  }
   const std::optional<BreakerCommand> command = std::exchange(command_, std::nullopt);
   if (!command || !tracker.accepts_command(now, *command)) {
     return std::nullopt;

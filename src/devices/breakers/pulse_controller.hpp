@@ -23,7 +23,8 @@ class PulseController {
   const std::optional<BreakerCommand>& get_queued_command() const { return command_; }
 
   /// Takes the queued command. Returns its write, unless `tracker` refuses the command or the
-  /// output is known to be on.
+  /// output is known to be on. A close command stays queued until the breaker has just been read,
+  /// so call this after each poll too.
   std::optional<OutputWrite> begin_pulse(GridTime now, BreakerTracker& tracker);
   void finish_write(GridTime now, const OutputWrite& write, WriteResponse response,
                     BreakerTracker& tracker);

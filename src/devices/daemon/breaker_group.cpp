@@ -11,13 +11,14 @@ BreakerGroup::BreakerGroup(const Grid& grid, std::function<GridTime()> read_cloc
                            BreakerBank& bank, const DriverFactory& make_driver)
     : grid_(grid), read_clock_(std::move(read_clock)), bank_(bank), driver_(make_driver(*this)) {}
 
-void BreakerGroup::add_breaker(FeederId feeder, std::uint32_t counter_id, bool has_outputs) {
+void BreakerGroup::add_breaker(FeederId feeder, const BreakerWiring& wiring) {
   const std::scoped_lock lock(mutex_);
   bank_.update_tracker(feeder, [&](BreakerTracker& tracker) {
-    tracker.set_counter_id(counter_id);
-    breakers_[feeder] = {has_outputs, has_outputs
-                                          ? PulseController(get_time(), tracker.get_record())
-                                          : PulseController()};
+    tracker.set_counter_id(wiring.counter_id);
+    tracker.set_close_supervised(wiring.is_close_supervised);
+    breakers_[feeder] = {wiring.has_outputs, wiring.has_outputs
+                                                 ? PulseController(get_time(), tracker.get_record())
+                                                 : PulseController()};
   });
 }
 
@@ -62,29 +63,24 @@ bool BreakerGroup::is_reachable(FeederId feeder, GridTime now) const {
   return bank_.get_tracker(feeder).is_reachable(now);
 }
 
-BreakerGroup::Breaker* BreakerGroup::find_most_urgent_breaker() {
-  Breaker* result = nullptr;
-  for (auto& [feeder, breaker] : breakers_) {
-    const std::optional<BreakerCommand>& command = breaker.pulses.get_queued_command();
-    if (command &&
-        (result == nullptr || command->expiry < result->pulses.get_queued_command()->expiry)) {
-      result = &breaker;
-    }
-  }
-  return result;
-}
-
 std::optional<OutputWrite> BreakerGroup::begin_pulse() {
   const std::scoped_lock lock(mutex_);
+  std::vector<std::pair<GridTime, FeederId>> expiries;
+  for (const auto& [feeder, breaker] : breakers_) {
+    if (const std::optional<BreakerCommand>& command = breaker.pulses.get_queued_command()) {
+      expiries.emplace_back(command->expiry, feeder);
+    }
+  }
+  std::ranges::sort(expiries);
   std::optional<OutputWrite> write;
-  while (Breaker* const breaker = write ? nullptr : find_most_urgent_breaker()) {
-    breaker->sample_time = breaker->queued_sample_time;
-    bank_.update_tracker(breaker->pulses.get_queued_command()->feeder,
-                         [&](BreakerTracker& tracker) {
-                           // The wait for either lock must count against the command's expiry.
-                           breaker->write_time = get_time();
-                           write = breaker->pulses.begin_pulse(breaker->write_time, tracker);
-                         });
+  for (auto entry = expiries.begin(); entry != expiries.end() && !write; ++entry) {
+    Breaker& breaker = breakers_.at(entry->second);
+    breaker.sample_time = breaker.queued_sample_time;
+    bank_.update_tracker(entry->second, [&](BreakerTracker& tracker) {
+      // The wait for either lock must count against the command's expiry.
+      breaker.write_time = get_time();
+      write = breaker.pulses.begin_pulse(breaker.write_time, tracker);
+    });
   }
   return write;
 }

@@ -31,7 +31,7 @@ class BreakerGroup : public BreakerPort {
   std::optional<DeviceFault> find_fault(GridTime now) const { return driver_->find_fault(now); }
 
   GridTime get_time() const final { return read_clock_(); }
-  void add_breaker(FeederId feeder, std::uint32_t counter_id, bool has_outputs) final;
+  void add_breaker(FeederId feeder, const BreakerWiring& wiring) final;
   void add_reading(FeederId feeder, const std::optional<BreakerReading>& reading,
                    GridTime request_time, GridTime response_time) final;
   void add_response() final;
@@ -53,9 +53,6 @@ class BreakerGroup : public BreakerPort {
     GridTime sample_time;
     GridTime write_time;
   };
-
-  /// Returns the breaker whose queued command expires first, or null. Hold `mutex_`.
-  Breaker* find_most_urgent_breaker();
 
   const Grid& grid_;
   std::function<GridTime()> read_clock_;

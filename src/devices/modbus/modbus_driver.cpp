@@ -31,7 +31,8 @@ ModbusDriver::ModbusDriver(std::vector<FeederPoints> rows, BreakerPort& port,
       blocks_(plan_poll(rows_)),
       queue_monitor_(count_trip_coils(rows_)) {
   for (const FeederPoints& row : rows_) {
-    port_.add_breaker(row.feeder, compute_counter_id(row), row.breaker.trip_coil.has_value());
+    port_.add_breaker(row.feeder, {compute_counter_id(row), row.breaker.trip_coil.has_value(),
+                                   row.breaker.is_close_supervised});
   }
   thread_ = std::jthread(std::bind_front(&ModbusDriver::run_until_stopped, this));
 }
@@ -93,6 +94,7 @@ void ModbusDriver::serve_connection(const std::stop_token& stop, ModbusConnectio
       poll_time = now + poll_period;
       const GridTime start_time = port_.get_time();
       poll_breakers(connection);
+      begin_pulses(connection);
       end_pulses(connection, start_time);
     }
     std::unique_lock lock(mutex_);

@@ -61,6 +61,8 @@ std::optional<BreakerReading> decode_breaker(const std::vector<PollBlock>& block
   if (points.counter) {
     reading.counter = read_point(*points.counter);
   }
+  reading.is_close_blocked = (points.remote && read_point(*points.remote) == 0) ||
+                             (points.lockout && read_point(*points.lockout) != 0);
   if (points.open && (read_point(*points.open) != 0) != reading.is_open && cause.empty()) {
     cause = "closed_point and open_point have the same value";
   }

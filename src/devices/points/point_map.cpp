@@ -52,7 +52,9 @@ DeviceAddress read_address(const CsvRow& row, std::string_view column, bool is_m
                   row.get_text(column)));
 }
 
-ModbusPoint read_point(const CsvRow& row, std::string_view column) {
+/// `other_values` begins the list of valid values in an error.
+ModbusPoint read_point(const CsvRow& row, std::string_view column,
+                       std::string_view other_values = {}) {
   static const std::regex pattern(R"((coil|discrete|holding|input):(\d{1,5})(?::(\d|1[0-5]))?)");
   const std::string text = to_lower_case(row.get_text(column));
   std::smatch match;
@@ -69,9 +71,9 @@ ModbusPoint read_point(const CsvRow& row, std::string_view column) {
     }
   }
   row.throw_error(
-      fmt::format("{} must be coil:ADDRESS, discrete:ADDRESS, holding:ADDRESS[:BIT] or "
+      fmt::format("{} must be {}coil:ADDRESS, discrete:ADDRESS, holding:ADDRESS[:BIT] or "
                   "input:ADDRESS[:BIT], got \"{}\"",
-                  column, row.get_text(column)));
+                  column, other_values, row.get_text(column)));
 }
 
 std::string read_pmu_name(const CsvRow& row, std::string_view column) {
@@ -98,6 +100,14 @@ MeasurementPoints read_measurement_points(const CsvRow& row) {
   return points;
 }
 
+/// Returns nothing for an empty cell, or for a contact that interrupts the close circuit itself.
+std::optional<ModbusPoint> read_supervision_point(const CsvRow& row, std::string_view column) {
+  if (!row.has_value(column) || equals_ignoring_case(row.get_text(column), "interlocked")) {
+    return std::nullopt;
+  }
+  return read_point(row, column, "interlocked, ");
+}
+
 BreakerPoints read_breaker_points(const CsvRow& row, bool is_sheddable) {
   BreakerPoints points{.closed = read_point(row, "closed_point")};
   if (row.has_value("open_point")) {
@@ -110,6 +120,9 @@ BreakerPoints read_breaker_points(const CsvRow& row, bool is_sheddable) {
                                   row.get_text("counter_point")));
     }
   }
+  points.remote = read_supervision_point(row, "remote_point");
+  points.lockout = read_supervision_point(row, "lockout_point");
+  points.is_close_supervised = row.has_value("remote_point") && row.has_value("lockout_point");
   if (is_sheddable) {
     points.trip_coil = row.get_integer("trip_coil", {0, 65535});
     points.close_coil = row.get_integer("close_coil", {0, 65535});
@@ -139,7 +152,10 @@ std::vector<std::string> list_exclusive_resources(const CsvRow& row, const Feede
       }
     }
   };
-  std::ranges::for_each(points.breaker.list_inputs(), add_point);
+  // One selector or lockout relay can serve a whole bus.
+  BreakerPoints exclusive_points = points.breaker;
+  exclusive_points.remote = exclusive_points.lockout = std::nullopt;
+  std::ranges::for_each(exclusive_points.list_inputs(), add_point);
   // An unsheddable feeder's coils are never written, so no other row may name them either.
   for (const std::string_view column : {"trip_coil", "close_coil"}) {
     if (row.has_value(column)) {
@@ -167,7 +183,7 @@ std::string to_string(const DeviceAddress& device) {
 
 std::vector<ModbusPoint> BreakerPoints::list_inputs() const {
   std::vector<ModbusPoint> points = {closed};
-  for (const auto& point : {open, counter}) {
+  for (const auto& point : {open, counter, remote, lockout}) {
     if (point) {
       points.push_back(*point);
     }
@@ -184,7 +200,8 @@ std::vector<FeederPoints> parse_point_map(std::string_view text, const std::stri
        parse_csv(text, file_name,
                  {"feeder", "stream", "voltage_channel", "nominal_kv", "load_channel",
                   "breaker_device", "closed_point", "trip_coil", "close_coil"},
-                 {"station", "load_scale", "open_point", "counter_point"})) {
+                 {"station", "load_scale", "open_point", "counter_point", "remote_point",
+                  "lockout_point"})) {
     const FeederId feeder = read_feeder(row, names);
     if (grid[feeder].is_retired) {
       continue;

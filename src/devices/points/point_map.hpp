@@ -53,6 +53,10 @@ struct BreakerPoints {
   std::optional<ModbusPoint> counter;
   std::optional<std::uint16_t> trip_coil;
   std::optional<std::uint16_t> close_coil;
+  std::optional<ModbusPoint> remote;   ///< It is on while the breaker is under remote control.
+  std::optional<ModbusPoint> lockout;  ///< It is on from a protection's trip until its reset.
+  /// Each of those two is mapped, or is declared to interrupt the close circuit.
+  bool is_close_supervised = false;
 
   std::vector<ModbusPoint> list_inputs() const;
 };

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "devices/breakers/breaker_tracker.hpp"
 #include "devices/breakers/contact_debouncer.hpp"
@@ -1141,39 +1140,108 @@ TEST_F(PendingCommandTest, ContactsMayPartLongBeforeTheCurrentStops) {
   EXPECT_TRUE(tracker.get_record().is_opening_explained);
 }
 
-using KnownIssueBreakerTracker = PendingCommandTest;
+using CloseSupervisionTest = PendingCommandTest;
 
-TEST_F(KnownIssueBreakerTracker, DistinguishesALocalOpeningFromASimultaneousTrip) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_opening_after_manual_trip(60ms)), "");
+TEST_F(CloseSupervisionTest, UnsupervisedBreakerClosesOnlyByName) {
+  tracker.set_close_supervised(false);
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  poll_for(60ms, false, 0);
+  load_mw = 0;  // The trip, or a crew at the same instant.
+  EXPECT_TRUE(read_opening());
+  save_record();
+  EXPECT_FALSE(accepts_close());
+  EXPECT_TRUE(accepts_close(true));
 }
 
-TEST_F(KnownIssueBreakerTracker, CountsAnOpeningAfterACounterResetWhileTheStreamIsDown) {
+TEST_F(CloseSupervisionTest, DistinguishesALocalOpeningFromASimultaneousTrip) {
+  for (const Duration input_delay : {0ms, 400ms}) {
+    disk.clear();
+    restart_tracker();
+    start_tracker(false);
+    write_command();
+    poll_for(60ms, false, 0);
+    poll_for(input_delay, true, 1);
+    tracker.add_reading(now += sample_period, {true, 1, false, true});
+    save_record();
+    EXPECT_EQ(tracker.get_record().is_opening_explained, input_delay > 0s);
+    EXPECT_FALSE(accepts_close(true));
+    poll_for(1s, true, 1);  // The selector returns to remote.
+    EXPECT_FALSE(accepts_close());
+    EXPECT_TRUE(accepts_close(true));
+  }
+}
+
+TEST_F(PendingCommandTest, OpeningThatMayPrecedeItsTripClosesOnlyIfTheLoadShowsOtherwise) {
+  for (const double mw : {2.0, std::nan("")}) {
+    disk.clear();
+    restart_tracker();
+    load_mw = mw;
+    start_tracker(false);
+    run_for(200ms);
+    write_command();
+    run_for(40ms);
+    poll_for(40ms, true, 1);
+    load_mw *= 0;
+    poll_for(1s, true, 1);
+    save_record();
+    EXPECT_EQ(accepts_close(), mw == 2);
+  }
+}
+
+TEST_F(BreakerTrackerTest, LateConfirmationKeepsACountSaved) {
+  poll_for(40ms, true);
+  poll_for(40ms, false);
+  save_record();
+  tracker.confirm_state({1, true});
+  EXPECT_EQ(get_status(), (BreakerStatus{{1, false}}));
+}
+
+TEST_F(BreakerTrackerTest, SuccessorWritesNoTripThatTheFleetMayHaveReplaced) {
+  tracker.confirm_state({});
+  const BreakerCommand command = tracker.inherit_command(now, {.expiry = now - 120ms});
+  EXPECT_FALSE(tracker.accepts_command(now, command));
+}
+
+/// Each history has the same inputs as another, whose count differs. The count that is chosen
+/// never presents an opening as the effect of a trip, so no restore closes it unnamed.
+struct AmbiguousHistoryTest : PendingCommandTest {
+  void expect_count_without_cause(std::uint32_t movement_count) {
+    save_record();
+    EXPECT_EQ(tracker.get_record().movement_count, movement_count);
+    EXPECT_FALSE(tracker.get_record().is_opening_explained);
+  }
+};
+
+TEST_F(AmbiguousHistoryTest, CounterOfOneAfterAnOutageIsAReplacement) {
   tracker.confirm_state({});
   poll_for(1s, false, 57);
-  run_for(5s);
+  run_for(5s);  // The counter is replaced, or is reset and counts an opening.
   poll_for(1s, false, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
+  expect_count_without_cause(0);
 }
 
-TEST_F(KnownIssueBreakerTracker, CountsAnUnreadOpeningWithNeitherACounterNorAStream) {
+TEST_F(AmbiguousHistoryTest, OutageWithNeitherACounterNorAStreamIsNoOpening) {
   tracker.confirm_state({});
   poll_for(1s, false);
-  run_for(5s);  // The breaker opens and recloses.
+  run_for(5s);  // The breaker stays closed, or opens and recloses.
   poll_for(1s, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
+  expect_count_without_cause(0);
 }
 
-TEST_F(KnownIssueBreakerTracker, IgnoresADownstreamInterruptionOfTheWholeLoadInAnOutage) {
+TEST_F(AmbiguousHistoryTest, InterruptionOfTheWholeLoadInAnOutageIsAnOpening) {
   load_mw = 2;
   tracker.confirm_state({});
   poll_for(1s, false);
-  run_loads({0, 2}, 400ms);  // The breaker stays closed.
+  run_loads({0, 2}, 400ms);  // The breaker, or a downstream recloser.
   poll_for(1s, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
+  expect_count_without_cause(2);
 }
 
-TEST_F(KnownIssueBreakerTracker, CountsOneOpeningJustAfterADownstreamReclosing) {
+TEST_F(AmbiguousHistoryTest, BriefLoadBeforeAnOpenContactIsAReclosing) {
   tracker.confirm_state({});
+  // The contacts are late, or a downstream recloser has operated first.
   for (const auto& [mw, duration] :
        std::vector<std::pair<double, Duration>>{{2, 2s}, {0, 300ms}, {2, 40ms}}) {
     load_mw = mw;
@@ -1181,20 +1249,14 @@ TEST_F(KnownIssueBreakerTracker, CountsOneOpeningJustAfterADownstreamReclosing) 
   }
   load_mw = 0;
   poll_for(3s, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 1), "");
+  expect_count_without_cause(3);
 }
 
-TEST_F(KnownIssueBreakerTracker, IgnoresAFailedContactWithNoOtherEvidence) {
+TEST_F(AmbiguousHistoryTest, OpenContactWithNoOtherEvidenceIsAnOpening) {
   tracker.confirm_state({});
   poll_for(1s, false);
-  poll_for(1s, true);  // The breaker stays closed.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
-}
-
-TEST_F(KnownIssueBreakerTracker, SendsATripAfterASlowFailover) {
-  tracker.confirm_state({});
-  const BreakerCommand command = tracker.inherit_command(now, {.expiry = now - 120ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.accepts_command(now, command)), "");
+  poll_for(1s, true);  // The breaker opens, or its contact fails.
+  expect_count_without_cause(1);
 }
 
 TEST(ContactDebouncer, RejectsBounceAndAcceptsALastingReversal) {

@@ -41,6 +41,14 @@ def serve_devices(servers):
     asyncio.run(serve_all())
 
 
+def declare_close_interlocks(path):
+    """The simulated devices have no inputs for local control. With this declaration `restore --all`
+    closes their breakers, so the tests judge whether it closes the right ones."""
+    header, *rows = path.read_text().splitlines()
+    path.write_text(f"{header},remote_point,lockout_point\n"
+                    + "".join(f"{row},interlocked,interlocked\n" for row in rows))
+
+
 class DeviceDeployment(contextlib.ExitStack):
     def __init__(self, options, directory):
         super().__init__()
@@ -85,6 +93,7 @@ class DeviceDeployment(contextlib.ExitStack):
 
     def write_files(self):
         self.write_point_map(self.directory / "points.csv")
+        declare_close_interlocks(self.directory / "points.csv")
         text = (f'grid = "{self.options.grid}"\npoints = "points.csv"\n'
                 f'scheme = "{self.options.scheme}"\n'
                 f"[system]\nnominal_hz = {self.options.nominal_hz}\n"

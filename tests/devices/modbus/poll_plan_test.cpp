@@ -33,5 +33,16 @@ TEST(PollPlan, DecodesOnlyContactsThatWereReadAndAgree) {
   EXPECT_EQ(error, blocks[1].error);
 }
 
+TEST(PollPlan, LocalControlOrALockoutBlocksClosing) {
+  const BreakerPoints points{.closed = {holding, 7, 1},
+                             .remote = ModbusPoint{holding, 7, 2},
+                             .lockout = ModbusPoint{holding, 7, 4}};
+  std::string error;
+  for (const std::uint16_t value : {0b000, 0b010, 0b100, 0b110}) {
+    EXPECT_EQ(decode_breaker({{holding, 7, {value}}}, points, error).value().is_close_blocked,
+              value != 0b010);
+  }
+}
+
 }  // namespace
 }  // namespace zomara

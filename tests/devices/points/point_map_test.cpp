@@ -61,6 +61,24 @@ TEST_F(PointMap, NamesTheLineAndCauseOfEachError) {
   }
 }
 
+TEST_F(PointMap, CloseIsSupervisedOnlyWithBothPoints) {
+  EXPECT_FALSE(parse_text().at(0).breaker.is_close_supervised);
+  text =
+      "feeder,stream,voltage_channel,nominal_kv,load_channel,breaker_device,closed_point,trip_coil,"
+      "close_coil,remote_point,lockout_point\n"
+      "F1,tcp://10.0.0.5:4712/7,V1,33,I1,modbus://10.0.0.6:502/1,coil:0,10,11,coil:5,Interlocked\n"
+      "F2,tcp://10.0.0.5:4712/7,V1,33,I2,modbus://10.0.0.6:502/1,coil:1,12,13,coil:5,\n"
+      "Hospital,tcp://10.0.0.5:4712/7,V1,33,I3,modbus://10.0.0.6:502/1,coil:2,,,,\n";
+  const std::vector<FeederPoints> rows = parse_text();
+  EXPECT_TRUE(rows.at(0).breaker.is_close_supervised);
+  EXPECT_EQ(rows.at(0).breaker.list_inputs(),
+            (std::vector<ModbusPoint>{{ModbusTable::coil, 0}, {ModbusTable::coil, 5}}));
+  EXPECT_FALSE(rows.at(1).breaker.is_close_supervised);
+  text.replace(text.find("Interlocked"), 11, "yes");
+  EXPECT_THAT([&] { parse_text(); },
+              ThrowsMessage<InputError>(HasSubstr("line 2: lockout_point must be interlocked, ")));
+}
+
 TEST_F(PointMap, UnitsZeroAnd255AreOneDevice) {
   text.replace(text.find("1,discrete:0"), 12, "0,discrete:0");
   text.replace(text.find("1,discrete:1"), 12, "255,discrete:0");

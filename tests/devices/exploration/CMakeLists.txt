@@ -1,0 +1,1 @@
+zomara_add_test(device_exploration zomara::breakers zomara::bus)
