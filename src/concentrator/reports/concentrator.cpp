@@ -1,9 +1,11 @@
 #include "concentrator/reports/concentrator.hpp"
 
 #include <map>
+#include <variant>
 
 #include "common/protocol/arena_message.hpp"
 #include "common/protocol/meter_reading.hpp"
+#include "concentrator/decision/fleet_monitor.hpp"
 #include "concentrator/incident/incident_monitor.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
 #include "concentrator/reports/model_cache.hpp"
@@ -18,6 +20,15 @@ namespace {
 /// The present commitment, and the two before it for relays that are still fetching.
 constexpr std::size_t cached_models_per_bus = 3;
 
+using Monitor = std::variant<IncidentMonitor, FleetMonitor>;
+
+Monitor make_monitor(const Grid& grid, const SystemOptions& options, std::uint32_t index,
+                     std::uint32_t count) {
+  return options.measured_decision
+             ? Monitor(std::in_place_type<FleetMonitor>, grid, options, index, count)
+             : Monitor(std::in_place_type<IncidentMonitor>, grid, options, index, count);
+}
+
 }  // namespace
 
 class Concentrator::Implementation {
@@ -28,7 +39,7 @@ class Concentrator::Implementation {
         has_backup_trip_(options.has_backup_trip()),
         coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
-        incidents_(grid, options, index, server_counts.concentrator_count),
+        monitor_(make_monitor(grid, options, index, server_counts.concentrator_count)),
         cache_(options, std::move(cache_files)),
         tables_(grid.feeders.size()),
         models_(cached_models_per_bus * grid.buses.size()),
@@ -42,8 +53,12 @@ class Concentrator::Implementation {
     rejected_report_count_ += batch.rejected_count;
     for (const Report& report : batch.reports) {
       if (ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
-        feeder->is_bus_excluded = incidents_.is_bus_excluded(grid_[report.feeder].bus);
-        incidents_.handle_report(now.grid, report, feeder->has_sensor_alarm);
+        std::visit(
+            [&](auto& monitor) {
+              feeder->is_bus_excluded = monitor.is_bus_excluded(grid_[report.feeder].bus);
+              monitor.handle_report(now.grid, report, feeder->has_sensor_alarm);
+            },
+            monitor_);
         trace_.add_report(*feeder);
         cache_.add_report(now.grid, report);
         ++accepted_report_count_;
@@ -57,11 +72,11 @@ class Concentrator::Implementation {
   void handle_timer(Now now, Outbox& outbox) {
     if (const auto contents = cache_.take_restored_contents(now.grid)) {
       for (const auto& slice : contents->slices) {
-        incidents_.handle_slice(now.grid, slice);
+        std::visit([&](auto& monitor) { monitor.handle_slice(now.grid, slice); }, monitor_);
       }
       set_model(contents->model);
     }
-    incidents_.handle_timer(now.grid, outbox);
+    std::visit([&](auto& monitor) { monitor.handle_timer(now.grid, outbox); }, monitor_);
     log_.handle_timer(now.grid, outbox);
     tables_.send_slices(now.grid, timer_period, shard_, outbox);
     tables_.resend_slices(now.grid, shard_, outbox);
@@ -77,7 +92,9 @@ class Concentrator::Implementation {
   void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
     bool is_valid = false;
     if (sender.role == Role::relay && message.has_loss_vote()) {
-      is_valid = incidents_.handle_vote(now.grid, FeederId{sender.index}, message.loss_vote());
+      auto* monitor = std::get_if<IncidentMonitor>(&monitor_);
+      is_valid = monitor == nullptr ||
+                 monitor->handle_vote(now.grid, FeederId{sender.index}, message.loss_vote());
     } else if (sender.role == Role::relay && message.has_heartbeat_boot_id()) {
       is_valid = true;
     } else if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
@@ -85,7 +102,13 @@ class Concentrator::Implementation {
     } else if (sender.role == Role::coordinator && sender.index < coordinators_.size()) {
       is_valid = handle_coordinator_message(now, sender, message, outbox);
     } else if (sender.role == Role::concentrator && message.has_shard_update()) {
-      is_valid = incidents_.handle_update(now.grid, sender.index, message.shard_update(), outbox);
+      auto* monitor = std::get_if<IncidentMonitor>(&monitor_);
+      is_valid = monitor != nullptr &&
+                 monitor->handle_update(now.grid, sender.index, message.shard_update(), outbox);
+    } else if (sender.role == Role::concentrator && message.has_fact_update()) {
+      auto* monitor = std::get_if<FleetMonitor>(&monitor_);
+      is_valid = monitor != nullptr &&
+                 monitor->handle_update(now.grid, sender.index, message.fact_update(), outbox);
     } else if (message.has_meter_reading()) {
       is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }
@@ -99,7 +122,7 @@ class Concentrator::Implementation {
  private:
   void set_model(const std::string& content) {
     if (const auto model = parse_response_model(content)) {
-      incidents_.set_model(model->grid);
+      std::visit([&](auto& monitor) { monitor.set_model(model->grid); }, monitor_);
     }
   }
 
@@ -110,6 +133,9 @@ class Concentrator::Implementation {
       return false;
     }
     ++accepted_reading_count_;
+    if (auto* monitor = std::get_if<FleetMonitor>(&monitor_)) {
+      monitor->handle_meter_reading(now.grid, UnitId{sender.index}, reading);
+    }
     return true;
   }
 
@@ -183,7 +209,7 @@ class Concentrator::Implementation {
         break;
       }
     }
-    incidents_.handle_slice(now.grid, std::move(slice));
+    std::visit([&](auto& monitor) { monitor.handle_slice(now.grid, slice); }, monitor_);
     return true;
   }
 
@@ -217,7 +243,7 @@ class Concentrator::Implementation {
   bool has_backup_trip_;
   std::vector<NodeId> coordinators_;
   Shard shard_;
-  IncidentMonitor incidents_;
+  Monitor monitor_;
   RestartCache cache_;
   TableDistributor tables_;
   ShardModelCache models_;

@@ -159,7 +159,12 @@ void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice,
   signed_slice.set_slice(slice.SerializeAsString());
   signed_slice.set_coordinator(config.index);
   signed_slice.set_signature(config.sign(SignatureKind::table_slice, signed_slice.slice()));
-  send_to_each(concentrators, message, outbox);
+  if (config.options.measured_decision) {
+    send_to_each(list_node_ids(Role::concentrator, config.server_counts.concentrator_count),
+                 message, outbox);
+  } else {
+    send_to_each(concentrators, message, outbox);
+  }
 }
 
 }  // namespace

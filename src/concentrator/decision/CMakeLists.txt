@@ -1,0 +1,1 @@
+zomara_add_library(fleet_decision PUBLIC zomara::deficit)

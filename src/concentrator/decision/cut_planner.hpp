@@ -1,0 +1,49 @@
+#pragma once
+
+#include "concentrator/decision/incident_account.hpp"
+#include "concentrator/decision/rank_selection.hpp"
+
+namespace zomara {
+
+/// Turns the deficit and the ledger into rounds. An under-shed can be corrected and an over-shed
+/// cannot, so what may open stays within the tolerance of a lower bound of the deficit.
+class CutPlanner {
+ public:
+  explicit CutPlanner(const SystemOptions& options)
+      : options_(options), schedule_(options), account_(options) {}
+
+  /// Call it after each frame.
+  void update_incident(const DeficitEstimator& estimator);
+
+  /// Whether a round may be needed soon.
+  bool is_disturbed(const DeficitEstimator& estimator) const;
+
+  /// Returns a summary whose round lacks its times, or nothing if no further feeder should open.
+  std::optional<wire::IncidentSummary> plan_round(GridTime now, const DeficitEstimator& estimator,
+                                                  const ShedLedger& ledger);
+
+  /// What may have opened unread, as of the last `plan_round`.
+  double get_unread_mw() const { return unread_mw_; }
+
+ private:
+  /// An amount that frequency needs, with what had been shed when it was measured.
+  struct TopUp {
+    SampleIndex first_index = 0;  ///< From which the ledger counts `total_mw`.
+    SampleIndex index = 0;
+    double total_mw = 0;
+  };
+
+  CutRequest request_deficit(const DeficitEstimator& estimator) const;
+  double size_top_up(const DeficitEstimator& estimator, const CutRequest& request,
+                     const CutProgress& progress, SampleIndex last_opening_index) const;
+
+  SystemOptions options_;
+  ShedSchedule schedule_;
+  IncidentAccount account_;
+  IncidentDeficit incident_;
+  std::optional<TopUp> top_up_;
+  SampleIndex evaluated_index_ = 0;
+  double unread_mw_ = 0;
+};
+
+}  // namespace zomara

@@ -1,0 +1,270 @@
+#include "concentrator/decision/fleet_monitor.hpp"
+
+#include <numeric>
+#include <ranges>
+
+#include "common/protocol/meter_reading.hpp"
+#include "common/protocol/routing.hpp"
+
+namespace zomara {
+namespace {
+
+/// A concentrator that hears relays sends an update for each sample. Two may be lost.
+constexpr Duration peer_timeout = 3 * sample_period + sample_period / 2;
+
+/// A round is repeated at this interval, against loss, until it expires.
+constexpr Duration repeat_period = sample_period / 2;
+
+/// A relay that followed later, besides the network's delay, would open out of order.
+constexpr Duration round_lifetime = 60ms;
+
+/// The fields of an update other than its lists, and the header of one entry.
+constexpr std::size_t update_overhead_size = 32;
+constexpr std::size_t entry_overhead_size = 3;
+
+/// After a longer gap the balance has no baseline.
+constexpr Duration max_frame_gap = max_outage_count * sample_period;
+
+/// The balance needs this much of a baseline.
+constexpr Duration min_history_time = 200ms;
+
+bool is_valid_header(const wire::TableHeader& header, GridTime now) {
+  const auto is_past = [now](std::int64_t ns) { return ns >= 0 && to_grid_time(ns) <= now + 1s; };
+  return is_past(header.planned_ns()) && is_past(header.telemetry_ns()) &&
+         std::isfinite(std::reduce(header.unit_output_mw().begin(), header.unit_output_mw().end(),
+                                   header.load_mw()));
+}
+
+}  // namespace
+
+FleetMonitor::FleetMonitor(const Grid& grid, const SystemOptions& options, std::uint32_t index,
+                           std::uint32_t concentrator_count)
+    : grid_(&grid),
+      options_(options),
+      index_(index),
+      peers_(concentrator_count),
+      merger_(grid, options),
+      ledger_(grid, options),
+      frames_(grid),
+      estimator_(grid, options),
+      planner_(options) {
+  peer_ids_ = list_node_ids(Role::concentrator, concentrator_count);
+  peer_ids_.erase(peer_ids_.begin() + index);
+  for (const SubstationId id :
+       list_served_substations(grid, {Role::concentrator, index}, concentrator_count)) {
+    std::ranges::transform(grid[id].feeders, std::back_inserter(relay_ids_),
+                           [](FeederId feeder) { return to_node(feeder); });
+  }
+}
+
+/// A revision only appends rows. A unit that the leader does not know counts as offline.
+void FleetMonitor::set_model(wire::GridModel model) {
+  while (model.units_size() > std::ssize(grid_->units)) {
+    model.mutable_units()->RemoveLast();
+  }
+  for (const Unit& unit : grid_->units | std::views::drop(model.units_size())) {
+    wire::ModelUnit& entry = *model.add_units();
+    entry.set_droop_pu(static_cast<float>(unit.droop_pu));
+    entry.set_servo_time_s(static_cast<float>(unit.servo_time_s));
+    entry.set_turbine_time_s(static_cast<float>(unit.turbine_time_s));
+  }
+  model.mutable_bus_load_mw()->Resize(static_cast<int>(grid_->buses.size()), 0);
+  estimator_.set_model(model);
+}
+
+void FleetMonitor::handle_slice(GridTime now,
+                                const std::shared_ptr<const wire::TableSlice>& slice) {
+  const wire::TableHeader& header = slice->header();
+  if (!is_valid_header(header, now)) {
+    return;
+  }
+  ledger_.add_rows(slice);
+  if (header.orders_size() > 0 && header.planned_ns() > estimator_.get_header().planned_ns()) {
+    estimator_.set_header(header);
+  }
+}
+
+void FleetMonitor::handle_report(GridTime /*now*/, const Report& report, bool has_sensor_alarm) {
+  merger_.add_report(report, has_sensor_alarm, frames_.get_voltage_pu((*grid_)[report.feeder].bus));
+}
+
+void FleetMonitor::handle_meter_reading(GridTime now, UnitId unit,
+                                        const wire::MeterReading& reading) {
+  if (frames_.add_meter_reading(now, unit, reading)) {
+    wire::ForwardedMeterReading& forwarded = unsent_meter_readings_.emplace_back();
+    forwarded.set_unit(to_index(unit));
+    *forwarded.mutable_reading() = reading;
+  }
+}
+
+void FleetMonitor::add_reading(GridTime now, std::uint32_t sender,
+                               const wire::SubstationReading& reading) {
+  const Substation& substation = grid_->substations[reading.substation()];
+  const ConcentratorPair pair = get_concentrators(substation, peers_.size());
+  peers_[sender].update_time = now;
+  ledger_.add_reading(now, reading);
+  frames_.add_reading(now, pair[1].index == sender ? 1 : 0, reading);
+  if (reading.deviation_hz() < (options_.steady_minimum_hz - options_.nominal_hz) / 2) {
+    low_reading_time_ = now;
+  }
+}
+
+bool FleetMonitor::handle_update(GridTime now, std::uint32_t sender, const wire::FactUpdate& update,
+                                 Outbox& outbox) {
+  if (sender >= peers_.size() || sender == index_ || update.history_start_ns() < 0) {
+    return false;
+  }
+  peers_[sender].history_start = to_grid_time(update.history_start_ns());
+  // The sender may have a later revision of the grid, so an unknown index is no error.
+  for (const wire::SubstationReading& reading : update.substations()) {
+    if (is_valid_reading(reading, *grid_, now)) {
+      add_reading(now, sender, reading);
+    }
+  }
+  for (const wire::ForwardedMeterReading& meter : update.meters()) {
+    if (is_valid_reading(*grid_, now, {Role::meter, meter.unit()}, meter.reading())) {
+      frames_.add_meter_reading(now, UnitId{meter.unit()}, meter.reading());
+    }
+  }
+  if (update.has_summary() && adopt_round(now, update.summary())) {
+    send_summary(now, outbox);
+  }
+  advance_decision(now, outbox);
+  return true;
+}
+
+void FleetMonitor::send_update(GridTime now, wire::FactUpdate update, Outbox& outbox) const {
+  update.set_sent_ns(to_nanoseconds(now));
+  update.set_history_start_ns(to_nanoseconds(std::min(peers_[index_].history_start, now)));
+  auto message = std::make_shared<wire::Message>();
+  message->mutable_fact_update()->Swap(&update);
+  send_to_each(peer_ids_, message, outbox);
+}
+
+void FleetMonitor::send_facts(GridTime now, Outbox& outbox) {
+  wire::FactUpdate update;
+  std::size_t size = update_overhead_size;
+  const auto reserve_entry = [&](const auto& entry) {
+    const std::size_t entry_size = entry.ByteSizeLong() + entry_overhead_size;
+    if (size + entry_size > max_message_size) {
+      send_update(now, std::exchange(update, {}), outbox);
+      size = update_overhead_size;
+    }
+    size += entry_size;
+  };
+  for (wire::ForwardedMeterReading& meter : std::exchange(unsent_meter_readings_, {})) {
+    reserve_entry(meter);
+    update.add_meters()->Swap(&meter);
+  }
+  for (wire::SubstationReading& reading : merger_.take_changed_readings()) {
+    if (is_valid_reading(reading, *grid_, now)) {
+      add_reading(now, index_, reading);
+      reserve_entry(reading);
+      update.add_substations()->Swap(&reading);
+    }
+  }
+  if (size > update_overhead_size) {
+    send_update(now, std::move(update), outbox);
+  }
+}
+
+/// A substation has two concentrators, so every one is in view while at most one is not heard. A
+/// concentrator that has followed the grid for less than its peers may have missed a loss.
+bool FleetMonitor::can_decide(GridTime now) const {
+  const GridTime own_start = peers_[index_].history_start;
+  const auto is_absent = [now](const Peer& peer) { return now - peer.update_time > peer_timeout; };
+  const auto knows_more = [&](const Peer& peer) {
+    return !is_absent(peer) && peer.history_start < own_start - min_history_time &&
+           now - own_start < ShedSchedule::incident_count * sample_period;
+  };
+  return now - frame_time_ <= peer_timeout && now - own_start >= min_history_time &&
+         std::ranges::count_if(peers_, is_absent) <= 1 && std::ranges::none_of(peers_, knows_more);
+}
+
+void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
+  if (!estimator_.is_ready() || !ledger_.has_all_rows()) {
+    return;
+  }
+  bool has_new_frame = false;
+  while (std::optional<GridFrame> frame = frames_.take_frame(now, ledger_)) {
+    if (now - std::exchange(frame_time_, now) > max_frame_gap) {
+      peers_[index_].history_start = now;
+    }
+    estimator_.add_frame(std::move(*frame));
+    has_new_frame = true;
+  }
+  if (!has_new_frame || !estimator_.has_samples()) {
+    return;
+  }
+  planner_.update_incident(estimator_);
+  const bool is_adaptive =
+      options_.scheme == Scheme::adaptive && !options_.naive_independent_shares;
+  if (!is_adaptive || !can_decide(now) || !planner_.is_disturbed(estimator_)) {
+    return estimator_.set_unread_load(0);
+  }
+  std::optional<wire::IncidentSummary> summary = planner_.plan_round(now, estimator_, ledger_);
+  estimator_.set_unread_load(planner_.get_unread_mw());
+  if (summary) {
+    summary->mutable_round()->set_issued_ns(to_nanoseconds(now));
+    summary->mutable_round()->set_expiry_ns(
+        to_nanoseconds(now + frames_.get_latency() + round_lifetime));
+    if (adopt_round(now, *summary)) {
+      send_summary(now, outbox);
+    }
+  }
+}
+
+/// Returns whether `summary` has a round that covers more than the present one.
+bool FleetMonitor::adopt_round(GridTime now, const wire::IncidentSummary& summary) {
+  const wire::ShedRound& round = summary.round();
+  const wire::ShedRound& current = summary_.round();
+  const GridTime expiry = to_grid_time(round.expiry_ns());
+  if (expiry <= now || expiry > now + 1s || round.issued_ns() < 0 ||
+      round.issued_ns() > round.expiry_ns() || round.onset_ns() < 0) {
+    return false;
+  }
+  ledger_.add_round(now, summary);
+  if (now < to_grid_time(current.expiry_ns()) &&
+      (round.order_id() != current.order_id() ||
+       std::pair(round.rank(), round.issued_ns()) <=
+           std::pair(current.rank(), current.issued_ns()))) {
+    return false;
+  }
+  summary_ = summary;
+  return true;
+}
+
+void FleetMonitor::send_summary(GridTime now, Outbox& outbox) {
+  summary_start_ = summary_start_.value_or(now);
+  summary_.set_sent_ns(to_nanoseconds(now));
+  summary_.set_deviation_hz(estimator_.get_trace().get_lowest_deviation_hz());
+  auto message = std::make_shared<wire::Message>();
+  *message->mutable_incident_summary() = summary_;
+  send_to_each(relay_ids_, message, outbox);
+  if (now < to_grid_time(summary_.round().expiry_ns())) {
+    wire::FactUpdate update;
+    *update.mutable_summary() = summary_;
+    send_update(now, std::move(update), outbox);
+  }
+}
+
+void FleetMonitor::handle_timer(GridTime now, Outbox& outbox) {
+  send_facts(now, outbox);
+  advance_decision(now, outbox);
+  const Duration summary_age = now - to_grid_time(summary_.sent_ns());
+  if (summary_age > 2 * ShedSchedule::summary_period) {
+    summary_start_.reset();
+  }
+  ledger_.set_summary_start(summary_start_);
+  // A summary stops its relays from deciding alone, so it is sent only while the fleet can decide.
+  const bool has_round = now < to_grid_time(summary_.round().expiry_ns());
+  if (has_round ? summary_age >= repeat_period
+                : summary_age >= ShedSchedule::summary_period && estimator_.has_samples() &&
+                      can_decide(now) &&
+                      (planner_.is_disturbed(estimator_) ||
+                       now - low_reading_time_ < signature_length * sample_period)) {
+    send_summary(now, outbox);
+  }
+}
+
+}  // namespace zomara

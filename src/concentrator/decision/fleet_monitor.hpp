@@ -1,0 +1,70 @@
+#pragma once
+
+#include "common/protocol/outbox.hpp"
+#include "concentrator/decision/cut_planner.hpp"
+#include "concentrator/facts/report_merger.hpp"
+
+namespace zomara {
+
+/// A concentrator's part in an incident. Concentrators forward every fact to each other, so each
+/// sees the whole grid and reaches the same decision. None leads, and their rounds merge by rank.
+class FleetMonitor {
+ public:
+  /// `grid` must outlive the monitor.
+  FleetMonitor(const Grid& grid, const SystemOptions& options, std::uint32_t index,
+               std::uint32_t concentrator_count);
+
+  /// `model` may be for another revision of the grid, with fewer or more units and buses.
+  void set_model(wire::GridModel model);
+  void handle_slice(GridTime now, const std::shared_ptr<const wire::TableSlice>& slice);
+
+  /// `report` is the newest of a relay of this shard.
+  void handle_report(GridTime now, const Report& report, bool has_sensor_alarm);
+
+  /// `reading` has been validated.
+  void handle_meter_reading(GridTime now, UnitId unit, const wire::MeterReading& reading);
+
+  /// Returns false for an invalid message.
+  bool handle_update(GridTime now, std::uint32_t sender, const wire::FactUpdate& update,
+                     Outbox& outbox);
+
+  void handle_timer(GridTime now, Outbox& outbox);
+
+  /// Whether the frequency of `bus` contradicts the other buses.
+  bool is_bus_excluded(BusId bus) const {
+    return estimator_.get_trace().is_excluded(to_index(bus));
+  }
+
+ private:
+  struct Peer {
+    GridTime update_time = distant_past;
+    GridTime history_start = GridTime::max();
+  };
+
+  void add_reading(GridTime now, std::uint32_t sender, const wire::SubstationReading& reading);
+  void send_facts(GridTime now, Outbox& outbox);
+  void send_update(GridTime now, wire::FactUpdate update, Outbox& outbox) const;
+  bool can_decide(GridTime now) const;
+  void advance_decision(GridTime now, Outbox& outbox);
+  bool adopt_round(GridTime now, const wire::IncidentSummary& summary);
+  void send_summary(GridTime now, Outbox& outbox);
+
+  const Grid* grid_;
+  SystemOptions options_;
+  std::uint32_t index_;
+  std::vector<NodeId> peer_ids_;
+  std::vector<NodeId> relay_ids_;  ///< Of this shard.
+  std::vector<Peer> peers_;        ///< By concentrator, with this one.
+  ReportMerger merger_;
+  std::vector<wire::ForwardedMeterReading> unsent_meter_readings_;
+  ShedLedger ledger_;
+  FrameBuilder frames_;
+  DeficitEstimator estimator_;
+  CutPlanner planner_;
+  wire::IncidentSummary summary_;
+  std::optional<GridTime> summary_start_;
+  GridTime frame_time_ = distant_past;  ///< When the newest frame was taken.
+  GridTime low_reading_time_ = distant_past;
+};
+
+}  // namespace zomara

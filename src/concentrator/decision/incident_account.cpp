@@ -1,0 +1,243 @@
+#include "concentrator/decision/incident_account.hpp"
+
+#include <numeric>
+
+namespace zomara {
+namespace {
+
+using Kind = PowerStep::Kind;
+using Phase = IncidentDeficit::Phase;
+
+/// A step within this many standard deviations of 0 may be an error of the balance.
+constexpr double significant_sigmas = 3;
+
+/// The longest dead time of an automatic recloser. A later return must have the drop's bus.
+constexpr int max_return_count = count_samples(15s);
+
+/// A return can be sized this much larger than its drop.
+constexpr double max_return_ratio = 1.2;
+
+/// Governors have absorbed an older drop of load, so it is no part of a loss's net deficit.
+constexpr int max_offset_count = count_samples(2s);
+
+/// Voltage relief and governors hide at most the rest of the fall that a loss causes.
+constexpr double min_fall_share = 0.25;
+
+/// From a sample until the openings that it causes have stopped the fall at every bus.
+constexpr double response_time_s = 0.3;
+
+/// Whether frequency has fallen as a loss of `mw` at `step` makes it.
+bool has_frequency_fallen(const DeficitEstimator& estimator, const PowerStep& step, double mw) {
+  const SampleIndex now = estimator.get_newest_index();
+  const double elapsed_s = std::min(to_seconds((now - step.first_index) * sample_period), 1.0);
+  const double earlier_hz =
+      estimator.get_trace()
+          .get_means()
+          .find_median(&TracePoint::deviation_hz, step.before_index - 4, step.before_index)
+          .value_or(0);
+  return (earlier_hz - estimator.get_trace().get_sustained_deviation_hz()) *
+             estimator.get_swing_model().get_inertia(now) >
+         min_fall_share * mw * elapsed_s;
+}
+
+}  // namespace
+
+bool is_frequency_urgent(const FleetTrace& trace, const ShedSchedule& schedule,
+                         double fall_hz_per_s) {
+  const double fall_hz = -trace.get_sustained_deviation_hz();
+  return fall_hz > schedule.hold_fall_hz ||
+         (fall_hz > schedule.low_fall_hz &&
+          fall_hz + response_time_s * fall_hz_per_s > 1.6 * schedule.hold_fall_hz);
+}
+
+bool is_frequency_low(const FleetTrace& trace, const ShedSchedule& schedule) {
+  const double fall_hz = -trace.get_sustained_deviation_hz();
+  return fall_hz > schedule.low_fall_hz && fall_hz > 1.2 * trace.measure_oscillation_hz();
+}
+
+void IncidentAccount::add_loss(SampleIndex before_index, SampleIndex index, double mw,
+                               Tally& tally) {
+  IncidentDeficit& incident = tally.incident;
+  if (incident.phase != Phase::shedding ||
+      index - incident.last_index > ShedSchedule::incident_count) {
+    incident = {Phase::shedding, index, index};
+    tally.trip_variance = 0;
+    tally.first_sized_step.reset();
+  }
+  incident.first_index = std::min(incident.first_index, before_index + 1);
+  incident.last_index = std::max(incident.last_index, index);
+  incident.released_mw += mw;
+  incident.unit.reset();
+}
+
+/// Counts the held entries that were released before sample `index`.
+void IncidentAccount::move_released_entries(SampleIndex index, Tally& tally) const {
+  std::erase_if(tally.held, [&](const Entry& entry) {
+    const auto release = release_indexes_.find(entry.step->first_index);
+    const bool is_released = release != release_indexes_.end() && release->second < index;
+    if (is_released) {
+      add_loss(entry.step->before_index, entry.step->first_index, entry.mw, tally);
+      tally.first_sized_step = tally.first_sized_step.value_or(entry.step_index);
+    }
+    return is_released || index - entry.step->first_index > ShedSchedule::incident_count;
+  });
+}
+
+void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t step_index,
+                               Tally& tally) const {
+  const PowerStep& step = estimator.get_steps()[step_index];
+  double mw = step.size.mean_mw;
+  const bool is_significant = std::abs(mw) > significant_sigmas * step.size.sigma_mw;
+  // Generation that returns cancels its loss.
+  for (auto entry = tally.held.rbegin(); mw < 0 && entry != tally.held.rend(); ++entry) {
+    const double returned_mw = std::min(-mw, entry->mw);
+    entry->mw -= returned_mw;
+    mw += returned_mw;
+  }
+  if (mw < 0 && (is_significant || step.kind == Kind::unread)) {
+    tally.drops.push_back({&step, step_index, -mw});
+    return;
+  }
+  // Load that returns has the bus of its drop or, if either is unknown, at most its size.
+  for (auto drop = tally.drops.rbegin(); mw > 0 && drop != tally.drops.rend(); ++drop) {
+    const bool is_recent = step.first_index - drop->step->first_index <= max_return_count;
+    const bool is_near = mw < max_return_ratio * drop->mw + significant_sigmas * step.size.sigma_mw;
+    const bool is_return = step.zone.empty() || drop->step->zone.empty()
+                               ? is_recent && (is_near || step.kind == Kind::unread) &&
+                                     (drop->step->kind != Kind::unread || step.kind == Kind::unread)
+                               : step.overlaps(*drop->step) && (is_recent || is_near);
+    if (is_return && drop->mw > 0) {
+      tally.incident.returned_mw += std::min(mw, drop->mw);
+      const double rest_mw = is_near ? 0 : mw - drop->mw;
+      drop->mw = std::max(0.0, drop->mw - mw);
+      mw = rest_mw;
+    }
+  }
+  if (mw > 0 && (is_significant || release_indexes_.contains(step.first_index))) {
+    tally.held.push_back({&step, step_index, mw});
+  } else if (estimator.get_newest_index() - step.first_index < 2 * ShedSchedule::incident_count) {
+    tally.incident.optional_mw += mw;
+  }
+}
+
+/// `held_mw` is the sum of all held entries, which the steps of a ramp reach together.
+bool IncidentAccount::may_release(const DeficitEstimator& estimator, const Entry& entry,
+                                  double held_mw) const {
+  const PowerStep& step = *entry.step;
+  const SampleIndex age = estimator.get_newest_index() - step.first_index;
+  const double inertia = estimator.get_swing_model().get_inertia(estimator.get_newest_index());
+  if (is_frequency_urgent(estimator.get_trace(), schedule_, held_mw / inertia)) {
+    return true;
+  }
+  // More than the unmetered sources gave is a resistive fault, or load.
+  if (entry.mw > step.supply_mw) {
+    return false;
+  }
+  const double prompt_mw = ShedSchedule::undersized_share *
+                           schedule_.get_standalone_mw(estimator.get_header().load_mw());
+  const bool exceeds_switching = entry.mw > estimator.get_resolution_mw();
+  const bool has_fallen = has_frequency_fallen(estimator, step, entry.mw);
+  switch (step.kind) {
+    case Kind::located:
+      if (step.has_pickup && exceeds_switching) {
+        return entry.mw > prompt_mw || age > ShedSchedule::max_fault_count;
+      }
+      break;
+    case Kind::cleared:
+      return (age >= ShedSchedule::lasting_loss_count ||
+              (!step.may_return && entry.mw > prompt_mw)) &&
+             exceeds_switching && has_fallen;
+    case Kind::gap:
+      return exceeds_switching && has_fallen && step.size.sigma_mw < entry.mw / 10;
+    default:
+      break;
+  }
+  if (step.has_pickup && entry.mw > prompt_mw) {
+    return age >= schedule_.confirmation_count;
+  }
+  return age > ShedSchedule::max_fault_count && has_fallen &&
+         (held_mw > prompt_mw || is_frequency_low(estimator.get_trace(), schedule_) ||
+          (age >= ShedSchedule::lasting_loss_count &&
+           entry.mw > 1.5 * estimator.get_resolution_mw()));
+}
+
+/// A surplus that follows a loss offsets it. One just before it does so only as far as frequency
+/// would rise too fast, because cut-off relays shed the whole loss.
+double IncidentAccount::sum_offset_mw(const DeficitEstimator& estimator, const Tally& tally) const {
+  const IncidentDeficit& incident = tally.incident;
+  double later_mw = 0;
+  double earlier_mw = 0;
+  for (const Entry& drop : tally.drops) {
+    const SampleIndex age = incident.first_index - drop.step->first_index;
+    if (age <= 0 && drop.step->kind == Kind::unread) {
+      later_mw += drop.mw;
+    } else if (age <= max_offset_count) {
+      (age < -schedule_.jump_count ? later_mw : earlier_mw) += drop.mw;
+    }
+  }
+  const double inertia = estimator.get_swing_model().get_inertia(estimator.get_newest_index());
+  return later_mw + std::max(0.0, earlier_mw - schedule_.get_safe_surplus_mw(inertia));
+}
+
+IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estimator) {
+  const SampleIndex now = estimator.get_newest_index();
+  const std::deque<PowerStep>& steps = estimator.get_steps();
+  release_indexes_.erase(release_indexes_.begin(),
+                         release_indexes_.lower_bound(steps.empty() ? now : steps[0].first_index));
+  const bool is_newest_sized = steps.empty() || steps.back().last_index < now;
+  const std::size_t sized_count = steps.size() - (is_newest_sized ? 0 : 1);
+  Tally tally;
+  auto trip = estimator.get_trips().begin();
+  for (std::size_t index = 0; index <= sized_count; ++index) {
+    const SampleIndex onset = index < sized_count ? steps[index].first_index : now + 1;
+    for (; trip != estimator.get_trips().end() && trip->index <= onset; ++trip) {
+      move_released_entries(trip->index, tally);
+      add_loss(trip->before_index, trip->index, trip->output.mean_mw, tally);
+      tally.trip_variance += std::pow(trip->output.sigma_mw, 2);
+      tally.incident.unit = trip->unit;
+    }
+    move_released_entries(onset, tally);
+    if (index < sized_count) {
+      add_step(estimator, index, tally);
+    }
+  }
+  const auto sum_held_mw = [&] {
+    return std::transform_reduce(tally.held.begin(), tally.held.end(), 0.0, std::plus(),
+                                 [](const Entry& entry) { return entry.mw; });
+  };
+  for (const double held_mw = sum_held_mw(); const Entry& entry : tally.held) {
+    if (entry.mw > 0 && may_release(estimator, entry, held_mw)) {
+      release_indexes_[entry.step->first_index] = now;
+    }
+  }
+  move_released_entries(now + 1, tally);
+
+  IncidentDeficit& incident = tally.incident;
+  if (incident.phase == Phase::shedding &&
+      now - incident.last_index > ShedSchedule::incident_count) {
+    incident = {.returned_mw = incident.returned_mw};
+  }
+  for (const Entry& entry : tally.held) {
+    const bool may_be_released = now - entry.step->first_index < ShedSchedule::lasting_loss_count;
+    (may_be_released ? incident.held_mw : incident.optional_mw) += entry.mw;
+  }
+  if (incident.phase != Phase::shedding) {
+    incident.phase = incident.held_mw > 0 || !is_newest_sized ? Phase::holding : Phase::steady;
+    incident.first_index = incident.last_index =
+        tally.held.empty() ? now : tally.held.front().step->first_index;
+    return incident;
+  }
+  for (const Entry& drop : tally.drops) {
+    if (drop.step->first_index >= incident.first_index) {
+      tally.first_sized_step =
+          std::min(tally.first_sized_step.value_or(sized_count), drop.step_index);
+    }
+  }
+  const double step_sigma_mw =
+      estimator.sum_steps(tally.first_sized_step.value_or(sized_count), sized_count).sigma_mw;
+  incident.net = {incident.released_mw - sum_offset_mw(estimator, tally),
+                  std::sqrt(tally.trip_variance + step_sigma_mw * step_sigma_mw)};
+  return incident;
+}
+
+}  // namespace zomara

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+
+#include "concentrator/estimation/deficit_estimator.hpp"
+
+namespace zomara {
+
+/// The sum of the losses that are less than 10 s apart.
+struct IncidentDeficit {
+  enum class Phase : std::uint8_t {
+    steady,   ///< No loss is known.
+    holding,  ///< Each loss may be a fault, or generation that returns.
+    shedding
+  };
+
+  Phase phase = Phase::steady;
+  SampleIndex first_index = 0;
+  SampleIndex last_index = 0;  ///< The onset of the newest released loss.
+  PowerEstimate net;           ///< The released losses, less the surplus that has followed them.
+  double released_mw = 0;      ///< Without that surplus.
+  double held_mw = 0;          ///< Losses that wait for their release.
+  double optional_mw = 0;      ///< Imbalance that is shed only as far as frequency needs it.
+  double returned_mw = 0;      ///< Load that has dropped and come back.
+  std::optional<std::uint32_t> unit;  ///< If the newest released loss is a trip.
+};
+
+/// Decides which of the measured changes of power are to be shed, and when.
+class IncidentAccount {
+ public:
+  explicit IncidentAccount(const SystemOptions& options) : options_(options), schedule_(options) {}
+
+  IncidentDeficit advance_incident(const DeficitEstimator& estimator);
+
+ private:
+  /// What remains of one step.
+  struct Entry {
+    const PowerStep* step = nullptr;
+    std::size_t step_index = 0;
+    double mw = 0;
+  };
+
+  /// The events so far, in the order of their onsets.
+  struct Tally {
+    IncidentDeficit incident;
+    std::vector<Entry> held;
+    std::vector<Entry> drops;  ///< Of load, or openings that nobody has read.
+    double trip_variance = 0;
+    std::optional<std::size_t> first_sized_step;
+  };
+
+  static void add_loss(SampleIndex before_index, SampleIndex index, double mw, Tally& tally);
+  void add_step(const DeficitEstimator& estimator, std::size_t step_index, Tally& tally) const;
+  void move_released_entries(SampleIndex index, Tally& tally) const;
+  bool may_release(const DeficitEstimator& estimator, const Entry& entry, double held_mw) const;
+  double sum_offset_mw(const DeficitEstimator& estimator, const Tally& tally) const;
+
+  SystemOptions options_;
+  ShedSchedule schedule_;
+  std::map<SampleIndex, SampleIndex> release_indexes_;  ///< By the first sample of a step.
+};
+
+/// Whether frequency has fallen so far that no loss can wait for generation to return.
+bool is_frequency_urgent(const FleetTrace& trace, const ShedSchedule& schedule,
+                         double fall_hz_per_s);
+
+/// Whether frequency is at the edge of the steady band, and not by a forced oscillation.
+bool is_frequency_low(const FleetTrace& trace, const ShedSchedule& schedule);
+
+}  // namespace zomara

@@ -1,0 +1,67 @@
+#include "concentrator/decision/rank_selection.hpp"
+
+namespace zomara {
+
+CutProgress sum_progress(std::span<const LedgerEntry> entries, double reach_mw) {
+  CutProgress progress;
+  double position_mw = 0;
+  for (const LedgerEntry& entry : entries) {
+    const double load_mw = std::max(entry.load_mw, 0.0F);
+    const bool is_reserved =
+        entry.state == FeederState::silent && position_mw + load_mw / 2 < reach_mw;
+    const bool is_expected =
+        entry.state == FeederState::open || entry.state == FeederState::opening;
+    position_mw += load_mw;
+    if (is_expected || is_reserved || entry.state == FeederState::pending) {
+      progress.expected_mw += is_expected ? entry.load_mw : 0;
+      progress.possible_mw += is_expected ? entry.load_mw : load_mw;
+      progress.error_mw += entry.error_mw;
+      progress.moving_mw += is_reserved || entry.state == FeederState::open ? 0 : load_mw;
+      progress.reserved_mw += is_reserved ? load_mw : 0;
+      progress.unread_mw += entry.is_unread ? load_mw : 0;
+    }
+  }
+  return progress;
+}
+
+std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
+                                        const CutRequest& request) {
+  CutProgress progress = sum_progress(entries, request.reach_mw);
+  std::uint32_t opened_rank = 0;
+  for (const LedgerEntry& entry : entries) {
+    if (entry.is_recent_opening) {
+      opened_rank = entry.rank;
+    }
+  }
+  CutSelection selection;
+  for (const LedgerEntry& entry : entries) {
+    const bool is_available = entry.state == FeederState::available;
+    if (!is_available && entry.state != FeederState::late) {
+      continue;
+    }
+    const double possible_mw =
+        progress.possible_mw + (is_available ? entry.load_mw : std::max(entry.load_mw, 0.0F));
+    const bool is_needed = progress.expected_mw + entry.load_mw / 2 < request.target_mw &&
+                           possible_mw <= request.limit_mw;
+    if (!is_needed && !(entry.rank < opened_rank && possible_mw <= request.order_limit_mw)) {
+      break;
+    }
+    progress.possible_mw = possible_mw;
+    progress.expected_mw += is_available ? entry.load_mw : 0;
+    selection.rank = entry.rank;
+  }
+  if (selection.rank == 0) {
+    return std::nullopt;
+  }
+  selection.expected_mw = progress.expected_mw;
+  for (const LedgerEntry& entry : entries) {
+    if (entry.rank <= selection.rank &&
+        (entry.state == FeederState::silent || entry.state == FeederState::stuck)) {
+      selection.excluded.push_back(entry.feeder);
+    }
+  }
+  std::ranges::sort(selection.excluded);
+  return selection;
+}
+
+}  // namespace zomara

@@ -1,0 +1,196 @@
+#include "concentrator/estimation/balance_fitter.hpp"
+
+#include <ranges>
+
+namespace zomara {
+namespace {
+
+/// The level before a step is the mean of this many samples.
+constexpr int baseline_count = count_samples(600ms);
+
+// Standard errors, each as a share of the quantity that it names.
+constexpr double meter_noise_share = 0.005;
+constexpr double line_loss_error_share = 0.4;  // R/X is between 0.05 and 0.25.
+constexpr double governor_error_share = 0.1;
+// What the coefficients leave of a unit's swing: gain and timing for a meter; its own reactance for
+// a model; and for a model at a bus with no reading, the interpolation too.
+constexpr double metered_swing_error_share = 0.015;
+constexpr double modelled_swing_error_share = 0.08;
+constexpr double interpolated_swing_error_share = 0.4;
+/// Switching in a substation moves a modelled unit by up to this share of its rating.
+constexpr double model_noise_share = 0.005;
+
+// The level drifts, with each sample, by these shares of the load and of the modelled output.
+// Dispatch follows a ramp of the load seconds before telemetry shows it.
+constexpr double ambient_drift_share = 5e-5;
+constexpr double modelled_drift_share = 2e-4;
+
+/// A phase jump has left the phasor filter after this many samples.
+constexpr int jump_count = 3;
+
+/// Unread breakers open over about this many samples.
+constexpr int unread_spread_count = count_samples(500ms);
+
+/// No step is larger than the grid.
+constexpr double unbounded_jump_mw = 1e3;
+
+/// What remains of a step that a trip explains: the errors of its telemetry.
+constexpr double explained_jump_mw = 2;
+
+/// Line losses are computed again once a source's size has changed by this share.
+constexpr double source_change_share = 0.1;
+
+}  // namespace
+
+void BalanceFitter::set_unread_load(SampleIndex index, double unread_mw) {
+  if (unread_mw > 0 && (unread_mw_.empty() || unread_mw_.back().first < index)) {
+    unread_mw_.emplace_back(index, unread_mw);
+  }
+}
+
+/// Returns whether they have changed.
+bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size_t first_step) {
+  std::vector<Source> sources;
+  for (const PowerStep& step : steps | std::views::drop(first_step)) {
+    const double mw = step.size.mean_mw;
+    if (step.zone.empty() || step.has_trip || step.kind == PowerStep::Kind::fault ||
+        std::abs(mw) < ShedSchedule::min_loss_mw) {
+      continue;
+    }
+    const auto bus = static_cast<Eigen::Index>(step.zone.front());
+    sources.push_back(
+        mw > 0 && mw <= step.supply_mw
+            ? Source{bus, mw, 0, step.first_index}
+            : Source{bus, -mw, step.first_index, std::numeric_limits<SampleIndex>::max()});
+  }
+  if (std::ranges::equal(sources, sources_, [](const Source& left, const Source& right) {
+        return left.bus == right.bus && left.first == right.first && left.end == right.end &&
+               std::abs(left.mw - right.mw) < source_change_share * std::abs(right.mw);
+      })) {
+    return false;
+  }
+  sources_ = std::move(sources);
+  return true;
+}
+
+BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
+                                              const BalanceSample& sample) {
+  BalanceEquation equation{.is_valid = true};
+  double noise_variance = std::pow(sample.load_noise_mw, 2);
+  double model_variance = std::pow(sample.load_error_mw, 2);
+  const BalanceSample& earlier = *std::ranges::lower_bound(
+      context.history, sample.index - jump_count, {}, &BalanceSample::index);
+  const double load_change_mw = std::abs((sample.loads_mw - earlier.loads_mw).sum()) / 3;
+  double swing_mw = 0;
+  double modelled_mw = 0;
+  for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
+    const UnitValues& values = sample.units[unit];
+    const UnitOutput output = context.units.get_output(sample, unit);
+    // A swing that no feeder explains must first show as a step.
+    const double unit_swing_mw =
+        std::min<double>(values.swing_mw, earlier.units[unit].swing_mw + load_change_mw);
+    swing_mw += context.units.is_online(unit, sample.index) ? unit_swing_mw : 0;
+    if (output.source == UnitOutput::Source::meter) {
+      noise_variance += std::pow(meter_noise_share * output.mva.real(), 2);
+    } else if (output.source == UnitOutput::Source::model) {
+      const Unit& data = context.grid.units[unit];
+      const bool is_interpolated = sample.is_missing[to_index(data.bus)];
+      model_variance +=
+          std::pow(model_noise_share * data.rating_mva, 2) +
+          std::pow((is_interpolated ? interpolated_swing_error_share : modelled_swing_error_share) *
+                       unit_swing_mw,
+                   2);
+      equation.terms_mw.head<machine_error_count>() +=
+          Eigen::Vector<float, machine_error_count>::Map(values.model.errors_mw.data())
+              .cast<double>();
+      equation.terms_mw[BalanceEquation::governor] +=
+          governor_error_share * values.model.governor_mw;
+      modelled_mw += std::abs(values.model.setpoint_mw);
+    }
+  }
+  Eigen::VectorXcd injections_mva = sum_injections_mva(context, sample);
+  equation.surplus_mw = injections_mva.real().sum();
+  for (const Source& source : sources_) {
+    injections_mva[source.bus] +=
+        sample.index >= source.first && sample.index < source.end ? source.mw : 0;
+  }
+  const LineNetwork& network = context.network;
+  Eigen::VectorXd angles_rad = network.solve_angles_rad(injections_mva.real(), sample.loads_mw);
+  const double losses_mw =
+      network.compute_losses_mw(angles_rad, sample.voltages_pu) +
+      network.compute_losses_mw(network.solve_angles_rad(injections_mva.imag(), sample.loads_mw),
+                                sample.voltages_pu);
+  // A source at an unknown bus adds to the losses in proportion to that bus's change of angle.
+  angles_rad.array() -= angles_rad.mean();
+  if (equations_.empty()) {
+    first_angles_rad_ = angles_rad;
+    unplaced_mw_ = std::max(0.0, losses_mw - injections_mva.real().sum());
+  }
+  equation.terms_mw[BalanceEquation::unknown_flow] = 2 * typical_resistance_ratio * unplaced_mw_ *
+                                                     (angles_rad - first_angles_rad_).norm() /
+                                                     std::sqrt(angles_rad.size());
+  equation.surplus_mw -= losses_mw;
+  equation.terms_mw[BalanceEquation::line_loss] = line_loss_error_share * losses_mw;
+  const double load_mw = sample.loads_mw.sum();
+  equation.noise_mw = std::sqrt(noise_variance + std::pow(model_noise_share * modelled_mw / 10, 2));
+  equation.model_error_mw =
+      std::sqrt(model_variance + std::pow(metered_swing_error_share * swing_mw, 2));
+  equation.drift_mw = std::hypot(ambient_drift_share * load_mw, modelled_drift_share * modelled_mw);
+  return equation;
+}
+
+BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
+                                               const std::deque<PowerStep>& steps) {
+  const BalanceHistory& history = context.history;
+  const auto open_step = std::ranges::find(steps, false, &PowerStep::is_final);
+  const SampleIndex newest = history.back().index;
+  const SampleIndex first =
+      std::max((open_step == steps.end() ? newest : open_step->before_index) - baseline_count,
+               history.front().index);
+  const std::size_t first_step =
+      std::ranges::lower_bound(steps, first, {}, &PowerStep::last_index) - steps.begin();
+  const std::size_t step_count = steps.end() - open_step;
+  const bool has_new_sources = update_sources(steps, first_step);
+  if (std::exchange(unit_revision_, context.units.get_revision()) != unit_revision_ ||
+      has_new_sources || step_count != std::exchange(step_count_, step_count) ||
+      (!equations_.empty() && equations_.front().index > first)) {
+    equations_.clear();
+  }
+  // A step that is detected now began a few samples ago.
+  while (!equations_.empty() && equations_.front().index < first - baseline_count) {
+    equations_.pop_front();
+  }
+  for (auto sample = std::ranges::lower_bound(
+           history, equations_.empty() ? first : equations_.back().index + 1, {},
+           &BalanceSample::index);
+       sample != history.end(); ++sample) {
+    equations_.push_back({sample->index, build_equation(context, *sample)});
+  }
+
+  std::vector<BalanceEquation> equations(newest - first + 1);
+  for (const auto& [index, equation] : equations_) {
+    if (index >= first) {
+      equations[index - first] = equation;
+    }
+  }
+  std::erase_if(unread_mw_,
+                [&](const auto& entry) { return entry.first < first - baseline_count; });
+  for (const auto& [index, mw] : unread_mw_) {
+    if (index >= first && index <= newest) {
+      double& drift_mw = equations[index - first].drift_mw;
+      drift_mw = std::hypot(drift_mw, mw / std::sqrt(unread_spread_count));
+    }
+  }
+  std::vector<LevelJump> jumps;
+  for (const PowerStep& step : steps | std::views::drop(first_step)) {
+    for (SampleIndex index = std::max(step.before_index + 1, first);
+         index <= std::min(step.last_index, newest); ++index) {
+      equations[index - first].is_valid = false;
+    }
+    jumps.push_back({static_cast<int>(step.before_index + 1 - first),
+                     step.has_trip ? explained_jump_mw : unbounded_jump_mw});
+  }
+  return {fit_levels(equations, jumps), first_step};
+}
+
+}  // namespace zomara

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "concentrator/estimation/bus_residuals.hpp"
+#include "concentrator/estimation/power_step.hpp"
+#include "concentrator/estimation/step_filter.hpp"
+
+namespace zomara {
+
+/// Fits the sizes of steps to the recorded balance: units, less feeders, less line losses.
+class BalanceFitter {
+ public:
+  /// The fit covers the steps from `first_step` on.
+  struct Result {
+    LevelFit fit;
+    std::size_t first_step = 0;
+  };
+
+  /// Up to `unread_mw` may open at the newest sample with no relay reporting it.
+  void set_unread_load(SampleIndex index, double unread_mw);
+
+  /// `context.history` is not empty.
+  Result fit_steps(const BalanceContext& context, const std::deque<PowerStep>& steps);
+
+ private:
+  /// An unmetered injection from sample `first` to before `end`, which drives line losses.
+  struct Source {
+    Eigen::Index bus = 0;
+    double mw = 0;
+    SampleIndex first = 0;
+    SampleIndex end = 0;
+  };
+
+  struct CachedEquation {
+    SampleIndex index = 0;
+    BalanceEquation equation;
+  };
+
+  bool update_sources(const std::deque<PowerStep>& steps, std::size_t first_step);
+  BalanceEquation build_equation(const BalanceContext& context, const BalanceSample& sample);
+
+  std::vector<Source> sources_;
+  std::deque<CachedEquation> equations_;
+  Eigen::VectorXd first_angles_rad_;  ///< At the first of `equations_`, as is the next.
+  double unplaced_mw_ = 0;            ///< Unmetered generation that `sources_` lacks.
+  std::size_t step_count_ = 0;        ///< Of those that were not final at the last fit.
+  std::uint64_t unit_revision_ = 0;
+  std::deque<std::pair<SampleIndex, double>> unread_mw_;  ///< By sample.
+};
+
+}  // namespace zomara

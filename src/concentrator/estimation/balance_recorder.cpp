@@ -1,0 +1,102 @@
+#include "concentrator/estimation/balance_recorder.hpp"
+
+namespace zomara {
+namespace {
+
+/// Load follows voltage with this exponent, give or take `exponent_sigma`.
+constexpr double typical_exponent = 1.2;
+constexpr double exponent_sigma = 0.45;
+
+/// A feeder's reading has 1% of noise, and a bus has about ten.
+constexpr double bus_noise_share = 0.003;
+
+/// A feeder's reading may or may not have passed the phasor filter. The sample then holds an
+/// unknown part of any change within the filter's length, with this standard deviation.
+constexpr double timing_error_share = 0.2;
+
+Eigen::VectorXd to_vector(const std::vector<float>& values) {
+  return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
+}
+
+}  // namespace
+
+BalanceRecorder::BalanceRecorder(const Grid& grid, const SystemOptions& options)
+    : grid_(&grid),
+      options_(options),
+      trace_(grid, options),
+      playback_(grid, options),
+      units_(grid.units.size()) {}
+
+void BalanceRecorder::set_model(const wire::GridModel& model, const std::vector<bool>& is_online) {
+  trace_.set_weights(model, is_online);
+  playback_.set_model(model, is_online);
+  network_.emplace(*grid_, model);
+}
+
+void BalanceRecorder::apply_telemetry(const UnitStates& states) {
+  playback_.set_outputs(states);
+  units_.apply_telemetry(states, history_, *grid_);
+}
+
+/// A bus with no load reading follows its voltage, and its neighbours' deviation from that.
+void BalanceRecorder::estimate_loads(GridFrame& frame, BalanceSample& sample) {
+  const Eigen::VectorXd tabled_mw = to_vector(frame.tabled_mw);
+  const Eigen::VectorXd typical_ratios = sample.voltages_pu.array().pow(typical_exponent);
+  std::vector<float>& errors = frame.load_ratios;
+  double unmeasured_relief_mw = 0;
+  for (Eigen::Index bus = 0; bus < tabled_mw.size(); ++bus) {
+    errors[bus] = sample.is_missing[bus] ? NAN : errors[bus] - typical_ratios[bus];
+    if (std::isnan(errors[bus])) {
+      unmeasured_relief_mw += tabled_mw[bus] * (1 - sample.voltages_pu[bus]);
+    }
+  }
+  trace_.get_graph().fill_missing_values(errors);
+  if (history_.empty() || history_.back().index + 1 < sample.index) {
+    sampled_loads_mw_.clear();
+  }
+  do {
+    sampled_loads_mw_.emplace_back(tabled_mw.cwiseProduct(typical_ratios + to_vector(errors)));
+  } while (sampled_loads_mw_.size() < 3);
+  // These are the weights of the phasor filter, through which the units are measured.
+  sample.loads_mw = (sampled_loads_mw_[0] + 4 * sampled_loads_mw_[1] + sampled_loads_mw_[2]) / 6;
+  sample.load_noise_mw =
+      std::hypot(bus_noise_share * sample.loads_mw.norm(),
+                 timing_error_share * (sampled_loads_mw_[1] - sampled_loads_mw_[0]).sum(),
+                 timing_error_share * (sampled_loads_mw_[2] - sampled_loads_mw_[1]).sum());
+  sample.load_error_mw = exponent_sigma * std::abs(unmeasured_relief_mw);
+  sampled_loads_mw_.pop_front();
+}
+
+bool BalanceRecorder::add_frame(GridFrame frame) {
+  const std::vector<float> raw_voltages_pu = frame.buses.voltages_pu;
+  const SampleIndex index = frame.buses.index;
+  if (!trace_.add_frame(std::move(frame.buses))) {
+    return false;
+  }
+  playback_.add_frame(trace_);
+  const FleetFrame& buses = *trace_.find_frame(index);
+  BalanceSample sample{index, to_vector(buses.voltages_pu), to_vector(buses.angles_rad)};
+  for (Eigen::Index bus = 0; bus < sample.voltages_pu.size(); ++bus) {
+    sample.is_missing.push_back(std::isnan(buses.raw_hz[bus]));
+    if (!sample.is_missing.back() && raw_voltages_pu[bus] < options_.undervoltage_pu) {
+      sample.voltages_pu[bus] = raw_voltages_pu[bus];
+    }
+  }
+  estimate_loads(frame, sample);
+  for (std::size_t unit = 0; unit < frame.meters.size(); ++unit) {
+    sample.units.push_back({frame.meters[unit], playback_.find_point(index)->units[unit]});
+    // A meter measures through its bus's voltage, and fails with it.
+    if (const std::size_t bus = to_index(grid_->units[unit].bus);
+        sample.is_missing[bus] && !std::isnan(raw_voltages_pu[bus])) {
+      sample.units.back().meter.mw = NAN;
+    }
+  }
+  history_.push_back(std::move(sample));
+  if (history_.size() > FleetTrace::max_frame_count) {
+    history_.pop_front();
+  }
+  units_.add_sample(history_, *grid_);
+  return true;
+}
+
+}  // namespace zomara

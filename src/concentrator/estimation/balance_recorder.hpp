@@ -1,0 +1,42 @@
+#pragma once
+
+#include "concentrator/estimation/bus_residuals.hpp"
+
+namespace zomara {
+
+/// Turns frames into the samples of the power balance. It estimates what was not measured: the
+/// readings of silent buses from their neighbours, and each unit by playback.
+class BalanceRecorder {
+ public:
+  /// `grid` must outlive the recorder.
+  BalanceRecorder(const Grid& grid, const SystemOptions& options);
+
+  /// Call it before the first frame, and whenever an argument changes.
+  void set_model(const wire::GridModel& model, const std::vector<bool>& is_online);
+  void apply_telemetry(const UnitStates& states);
+
+  /// Returns false, and records nothing, if too few buses have a usable reading.
+  bool add_frame(GridFrame frame);
+
+  BalanceContext get_context() const {
+    return {*grid_, *network_, trace_.get_graph(), units_, history_};
+  }
+  const BalanceHistory& get_history() const { return history_; }
+  const FleetTrace& get_trace() const { return trace_; }
+  const UnitSources& get_units() const { return units_; }
+  UnitSources& get_units() { return units_; }
+
+ private:
+  void estimate_loads(GridFrame& frame, BalanceSample& sample);
+
+  const Grid* grid_;
+  SystemOptions options_;
+  FleetTrace trace_;
+  GridPlayback playback_;
+  std::optional<LineNetwork> network_;
+  UnitSources units_;
+  BalanceHistory history_;
+  std::deque<Eigen::VectorXd> sampled_loads_mw_;  ///< By bus, at the newest samples.
+};
+
+}  // namespace zomara

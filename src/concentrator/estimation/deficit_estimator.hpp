@@ -1,0 +1,88 @@
+#pragma once
+
+#include "concentrator/estimation/balance_fitter.hpp"
+#include "concentrator/estimation/balance_recorder.hpp"
+
+namespace zomara {
+
+/// Finds what has changed the grid's power balance: the units that have tripped, and the steps of
+/// power that no unit and no feeder explains. It decides nothing.
+class DeficitEstimator {
+ public:
+  /// `grid` must outlive the estimator.
+  DeficitEstimator(const Grid& grid, const SystemOptions& options);
+
+  void set_model(const wire::GridModel& model);
+  void set_header(const wire::TableHeader& header);
+
+  /// The other functions need a model and a header.
+  bool is_ready() const { return swing_model_.has_value(); }
+
+  void add_frame(GridFrame frame);
+  bool has_samples() const { return !recorder_.get_history().empty(); }
+
+  /// Up to `mw` may now open in substations that are not heard.
+  void set_unread_load(double mw);
+
+  const std::deque<PowerStep>& get_steps() const { return steps_; }
+  const std::deque<TrippedUnit>& get_trips() const { return trips_; }
+
+  /// The sum of the steps from `first` to before `end`, whose errors partly cancel.
+  PowerEstimate sum_steps(std::size_t first, std::size_t end) const;
+
+  /// What rotors and governors were supplying before sample `index`.
+  double measure_earlier_imbalance_mw(SampleIndex index) const;
+
+  bool is_in_fault() const {
+    return !steps_.empty() && steps_.back().kind == PowerStep::Kind::fault;
+  }
+
+  /// The smallest power that matters. On a small grid that is less than load switching.
+  double get_resolution_mw() const;
+
+  SampleIndex get_newest_index() const { return get_trace().get_means().get_newest_index(); }
+  const FleetTrace& get_trace() const { return recorder_.get_trace(); }
+  const SwingModel& get_swing_model() const { return *swing_model_; }
+  const wire::TableHeader& get_header() const { return header_; }
+
+ private:
+  /// A meter has shown its unit's breaker open since sample `index`.
+  struct TripClaim {
+    std::uint32_t unit = 0;
+    SampleIndex index = 0;
+  };
+
+  void update_models();
+  void fit_steps();
+  void begin_step(PowerStep::Kind kind, SampleIndex first_index);
+  bool detect_step();
+  void classify_step(PowerStep& step);
+  void begin_fault(std::vector<std::size_t> zone);
+  void track_fault(PowerStep& step);
+
+  void add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index, bool is_inferred);
+  void remove_inferred_trips(SampleIndex index);
+  void check_claims();
+  bool is_claim_confirmed(const TripClaim& claim) const;
+  void infer_trips(PowerStep& step, const BusResiduals& residuals);
+  void apply_unit_status();
+
+  const Grid* grid_;
+  SystemOptions options_;
+  ShedSchedule schedule_;
+  std::optional<wire::GridModel> model_;
+  wire::TableHeader header_;
+  UnitStates states_;
+  std::optional<SwingModel> swing_model_;  ///< As before the recent events, less the trips.
+  BalanceRecorder recorder_;
+  BalanceFitter fitter_;
+  BalanceFitter::Result result_;
+  std::deque<PowerStep> steps_;
+  std::deque<TrippedUnit> trips_;
+  std::vector<TripClaim> claims_;
+  std::vector<std::size_t> fault_zone_;  ///< Of the newest fault.
+  bool has_skipped_frame_ = false;       ///< Too few buses had a normal voltage.
+  bool may_open_unread_ = false;
+};
+
+}  // namespace zomara

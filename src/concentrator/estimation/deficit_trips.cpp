@@ -1,0 +1,234 @@
+// The part of DeficitEstimator that finds tripped units.
+
+#include <map>
+
+#include "concentrator/estimation/deficit_estimator.hpp"
+
+namespace zomara {
+namespace {
+
+// Standard errors of a unit's mechanical power, as shares of itself and of the unit's swing.
+constexpr double output_error_share = 0.006;
+constexpr double swing_error_share = 0.05;
+
+/// The flows must show more than this share of the fall that a meter reports.
+constexpr double min_confirmed_share = 0.45;
+
+/// The fall must be this many times the noise of the flows, and this share of the output.
+constexpr double min_fall_sigmas = 5;
+constexpr double min_fall_share = 0.04;
+
+// The flows give a tripped unit's output within these ratios.
+constexpr double min_flow_ratio = 0.6;
+constexpr double max_flow_ratio = 1.6;
+
+/// The errors of the flows at other buses stay under this share of the largest.
+constexpr double min_distinct_share = 0.3;
+
+/// The logarithm of the odds that a step with no source is a trip, against a resistive fault or
+/// switched load.
+constexpr double unsupplied_log_odds = 3;
+
+/// The same against the loss of a source that exists. The filter's prior of a step is about this
+/// much wider than any real one.
+constexpr double supplied_log_odds = -2;
+
+}  // namespace
+
+void DeficitEstimator::add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index,
+                                bool is_inferred) {
+  const BalanceHistory& history = recorder_.get_history();
+  auto sample = std::ranges::upper_bound(history, before_index, {}, &BalanceSample::index);
+  sample -= sample == history.begin() ? 0 : 1;
+  const UnitValues& values = sample->units[unit];
+  PowerEstimate output{values.get_mechanical_mw(),
+                       std::hypot(output_error_share * values.get_mechanical_mw(),
+                                  swing_error_share * values.swing_mw)};
+  if (!recorder_.get_units().is_metered(*sample, unit)) {
+    const double unknown_mw = states_.get_states()[unit].is_online ? output.mean_mw / 4 : 0;
+    output = states_.predict_output(unit, to_sample_time(index))
+                 .value_or(PowerEstimate{output.mean_mw, std::hypot(output.sigma_mw, unknown_mw)});
+  }
+  const auto position = std::ranges::upper_bound(trips_, index, {}, &TrippedUnit::index);
+  trips_.insert(position, {unit, index, sample->index, output, is_inferred});
+  recorder_.get_units().set_trip(unit, index);
+  swing_model_->set_trip(unit, index);
+}
+
+void DeficitEstimator::remove_inferred_trips(SampleIndex index) {
+  const std::size_t count = std::erase_if(trips_, [&](const TrippedUnit& trip) {
+    const bool is_removed = trip.is_inferred && trip.index == index;
+    if (is_removed) {
+      recorder_.get_units().set_trip(trip.unit, std::nullopt);
+      swing_model_->set_trip(trip.unit, std::nullopt);
+    }
+    return is_removed;
+  });
+  if (count > 0) {
+    for (PowerStep& step : steps_) {
+      step.has_trip &= step.first_index != index;
+    }
+    fit_steps();
+  }
+}
+
+/// The second signal is the flow out of the unit's bus, by the relays' angles. Where a fault hides
+/// that, it is the fall of frequency, or the balance after the clearing.
+bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
+  const BalanceHistory& history = recorder_.get_history();
+  const SampleIndex newest = history.back().index;
+  const auto after = std::ranges::lower_bound(history, claim.index - 1, {}, &BalanceSample::index);
+  const BalanceSample& before = *(after - (after == history.begin() ? 0 : 1));
+  const double output_mw = before.units[claim.unit].get_mechanical_mw();
+  if (std::abs(output_mw) < get_resolution_mw() / 2) {
+    return true;
+  }
+  const BusId bus = grid_->units[claim.unit].bus;
+  const double fall_mw =
+      std::abs(before.units[claim.unit].meter.mw - history.back().units[claim.unit].meter.mw);
+  const double min_fall_mw =
+      std::clamp(min_fall_sigmas * get_trace().estimate_export_noise_mw(to_index(bus)),
+                 min_fall_share * std::abs(output_mw), std::abs(output_mw) / 2);
+  if (const auto residuals =
+          compute_residuals(recorder_.get_context(), before.index, newest, newest);
+      residuals && fall_mw > min_fall_mw &&
+      std::abs(residuals->get_drawn_mva(bus).real()) < (1 - min_confirmed_share) * fall_mw) {
+    return true;
+  }
+  if (newest - claim.index < schedule_.jump_count) {
+    return false;
+  }
+  if (is_in_fault()) {
+    const double fall_hz_per_s =
+        get_trace().get_means().find_fall_hz_per_s(claim.index + 2, newest).value_or(0);
+    return newest - claim.index >= schedule_.confirmation_count &&
+           swing_model_->get_inertia(newest) * fall_hz_per_s > min_confirmed_share * output_mw;
+  }
+  // A false claim leaves the unit's output as a surplus.
+  const std::size_t first =
+      std::ranges::lower_bound(steps_, before.index, {}, &PowerStep::last_index) - steps_.begin();
+  return (steps_.empty() || steps_.back().last_index < newest) &&
+         sum_steps(first, steps_.size()).mean_mw / output_mw > min_confirmed_share - 1;
+}
+
+void DeficitEstimator::check_claims() {
+  const BalanceSample& sample = recorder_.get_history().back();
+  UnitSources& units = recorder_.get_units();
+  for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {
+    if (units.is_metered(sample, unit) && sample.units[unit].meter.is_online == false &&
+        units.is_online(unit, sample.index) &&
+        std::ranges::count(claims_, unit, &TripClaim::unit) == 0) {
+      // With no earlier sample, neither the trip's time nor what has been shed for it is known.
+      if (recorder_.get_history().front().index + schedule_.jump_count < sample.index) {
+        claims_.push_back({unit, sample.index});
+      } else {
+        units.set_trip(unit, recorder_.get_history().front().index);
+        swing_model_->set_trip(unit, 0);
+      }
+    }
+  }
+  std::erase_if(claims_, [&](const TripClaim& claim) {
+    if (sample.units[claim.unit].meter.is_online == true ||
+        !units.is_online(claim.unit, sample.index)) {
+      return true;
+    }
+    if (units.is_metered(sample, claim.unit) && is_claim_confirmed(claim)) {
+      add_trip(claim.unit, claim.index, claim.index - 2, false);
+      return true;
+    }
+    const bool is_refuted = sample.index - claim.index >= schedule_.jump_count &&
+                            (steps_.empty() || steps_.back().last_index < sample.index);
+    if (is_refuted) {
+      units.reject_meter(claim.unit, claim.index - 1);
+      fit_steps();
+    }
+    return is_refuted;
+  });
+}
+
+/// The model of a tripped unit still runs, so its bus seems to draw all of the model's output. The
+/// balance must then be better explained with the unit off than with a step of any size.
+void DeficitEstimator::infer_trips(PowerStep& step, const BusResiduals& residuals) {
+  const BalanceHistory& history = recorder_.get_history();
+  const BalanceSample& before = *find_by_index(history, step.before_index);
+  const double largest_mw = residuals.drawn_mva.real().maxCoeff();
+  std::map<std::size_t, std::pair<double, std::uint32_t>> candidates;  // By zone, with its misfit.
+  for (std::uint32_t unit = 0; unit < before.units.size(); ++unit) {
+    if (recorder_.get_units().get_output(history.back(), unit).source !=
+        UnitOutput::Source::model) {
+      continue;
+    }
+    const BusId bus = grid_->units[unit].bus;
+    const double drawn_mw = residuals.get_drawn_mva(bus).real();
+    const double output_mw = before.units[unit].get_model_mw();
+    const double ratio =
+        (drawn_mw - history.back().units[unit].get_model_mw() + output_mw) / output_mw;
+    if (output_mw > get_resolution_mw() && drawn_mw > min_distinct_share * largest_mw &&
+        ratio > min_flow_ratio && ratio < max_flow_ratio) {
+      const std::pair candidate(std::abs(std::log(ratio)), unit);
+      const auto entry = candidates.emplace(residuals.zones[to_index(bus)], candidate).first;
+      entry->second = std::min(entry->second, candidate);
+    }
+  }
+  if (candidates.empty()) {
+    return;
+  }
+  const double other_log_likelihood =
+      result_.fit.log_likelihood -
+      (step.size.mean_mw > step.supply_mw ? unsupplied_log_odds : supplied_log_odds);
+  for (const auto& [zone, candidate] : candidates) {
+    add_trip(candidate.second, step.first_index, step.before_index, true);
+  }
+  step.has_trip = true;
+  fit_steps();
+  if (result_.fit.log_likelihood < other_log_likelihood) {
+    remove_inferred_trips(step.first_index);
+  }
+}
+
+/// Telemetry is the second signal for a step that no trip explains yet, and refutes a wrong one.
+void DeficitEstimator::apply_unit_status() {
+  UnitSources& units = recorder_.get_units();
+  const BalanceSample& sample = recorder_.get_history().back();
+  const SampleIndex earliest_scan_index = to_sample_index(states_.get_earliest_time());
+  const SampleIndex scan_index = to_sample_index(states_.get_telemetry_time());
+  for (const TrippedUnit& trip : std::vector(trips_.begin(), trips_.end())) {
+    if (trip.is_inferred && trip.index + 1 < earliest_scan_index &&
+        states_.get_states()[trip.unit].is_online) {
+      remove_inferred_trips(trip.index);
+    }
+  }
+  for (TrippedUnit& trip : trips_) {
+    trip.is_inferred &= states_.get_states()[trip.unit].is_online;
+  }
+  for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {
+    if (states_.get_states()[unit].is_online || !units.is_online(unit, sample.index) ||
+        !units.is_online(unit, earliest_scan_index - 1) || units.is_metered(sample, unit)) {
+      continue;
+    }
+    const std::size_t bus = to_index(grid_->units[unit].bus);
+    const double output_mw = sample.units[unit].get_mechanical_mw();
+    PowerStep* best = nullptr;
+    const auto compute_score = [&](const PowerStep& step) {
+      return std::pair(std::ranges::count(step.zone, bus),
+                       step.size.mean_mw + 2 * step.size.sigma_mw);
+    };
+    for (PowerStep& step : steps_) {
+      if (!step.is_final && step.before_index <= scan_index &&
+          step.kind != PowerStep::Kind::unread &&
+          (step.has_trip || compute_score(step).second > min_confirmed_share * output_mw) &&
+          (best == nullptr || compute_score(step) > compute_score(*best))) {
+        best = &step;
+      }
+    }
+    if (best != nullptr) {
+      add_trip(unit, best->first_index, best->before_index, false);
+    } else {
+      units.set_trip(unit, sample.index + 1);
+      begin_step(PowerStep::Kind::unread, sample.index + 1);
+    }
+    fit_steps();
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <Eigen/SparseCholesky>
+#include <memory>
+#include <span>
+
+#include "common/core/grid.hpp"
+#include "model/signatures/response_model.pb.h"
+
+namespace zomara {
+
+/// The lines that are in service, with their nameplate data. Vectors are by bus.
+class LineNetwork {
+ public:
+  LineNetwork(const Grid& grid, const wire::GridModel& model);
+
+  /// The DC power flow. What `injections_mw` leave unbalanced is taken in proportion to `loads_mw`.
+  Eigen::VectorXd solve_angles_rad(Eigen::VectorXd injections_mw,
+                                   const Eigen::VectorXd& loads_mw) const;
+
+  /// The losses of the flows that `angles_rad` drive at nominal voltage.
+  double compute_losses_mw(const Eigen::VectorXd& angles_rad,
+                           const Eigen::VectorXd& voltages_pu) const;
+
+  /// What each bus sends into its lines, as MW + j Mvar.
+  Eigen::VectorXcd compute_exports_mva(const Eigen::VectorXd& angles_rad,
+                                       const Eigen::VectorXd& voltages_pu) const;
+
+ private:
+  struct Branch {
+    Eigen::Index from_bus = 0;
+    Eigen::Index to_bus = 0;
+    double mw_per_rad = 0;
+    double resistance_ratio = 0;
+  };
+
+  std::vector<Branch> branches_;
+  std::unique_ptr<Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>>> solver_;
+};
+
+}  // namespace zomara

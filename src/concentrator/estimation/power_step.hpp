@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "model/signatures/shed_schedule.hpp"
+#include "model/signatures/unit_states.hpp"
+
+namespace zomara {
+
+/// A jump of the power that no unit and no feeder explains.
+struct PowerStep {
+  enum class Kind : std::uint8_t {
+    unlocated,  ///< The flows show no single place, or have not been read yet.
+    located,    ///< The flows show it at one bus, with no Mvar.
+    fault,      ///< A fault is in progress, so it has no size.
+    cleared,    ///< The net change from before a fault until after its clearing.
+    gap,        ///< The net change across missing samples.
+    unread      ///< Breakers that nobody reads may have opened, or have been read again.
+  };
+
+  Kind kind = Kind::unlocated;
+  SampleIndex before_index = 0;  ///< The last sample that it has not disturbed.
+  SampleIndex first_index = 0;
+  SampleIndex last_index = 0;     ///< The last sample that holds only a part of it.
+  PowerEstimate size;             ///< Positive for a loss. It lasts until the next step begins.
+  double supply_mw = 0;           ///< An upper bound of the unmetered generation before it.
+  std::vector<std::size_t> zone;  ///< The buses of which one has it, if the flows show that.
+  bool has_pickup = false;        ///< The relays' angles show that the rotors took it up.
+  bool has_trip = false;          ///< The trip of an unmetered unit explains it.
+  bool may_return = true;         ///< A fault may have stopped inverters at its bus.
+  bool is_final = false;
+
+  /// Whether both may have been at the same bus.
+  bool overlaps(const PowerStep& other) const {
+    return std::ranges::find_first_of(zone, other.zone) != zone.end();
+  }
+};
+
+/// A trip that two independent signals show.
+struct TrippedUnit {
+  std::uint32_t unit = 0;
+  SampleIndex index = 0;
+  SampleIndex before_index = 0;  ///< The last sample that it has not disturbed.
+  PowerEstimate output;
+  bool is_inferred = false;  ///< Only the flows and the balance show it, so telemetry can undo it.
+};
+
+}  // namespace zomara

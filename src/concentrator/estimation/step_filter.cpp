@@ -1,0 +1,79 @@
+#include "concentrator/estimation/step_filter.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr Eigen::Index error_state = BalanceEquation::term_count;
+constexpr Eigen::Index level_state = error_state + 1;
+constexpr Eigen::Index measured_state_count = level_state + 1;
+
+/// A model error fades in a quarter of a machine's swing.
+constexpr double error_retention = 1 - 1.0 / count_samples(300ms);
+
+constexpr double unbounded_sigma_mw = 1e4;
+
+}  // namespace
+
+PowerEstimate LevelFit::get_change(Eigen::Index first, Eigen::Index end) const {
+  const double variance =
+      covariance(first, first) + covariance(end, end) - 2 * covariance(first, end);
+  return {levels_mw[end] - levels_mw[first], std::sqrt(std::max(variance, 0.0))};
+}
+
+LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps) {
+  const Eigen::Index size = measured_state_count + std::ssize(jumps);
+  Eigen::VectorXd means = Eigen::VectorXd::Zero(size);
+  Eigen::MatrixXd covariance = Eigen::MatrixXd::Zero(size, size);
+  covariance.diagonal().head<level_state>().setOnes();
+  covariance(level_state, level_state) = std::pow(unbounded_sigma_mw, 2);
+
+  LevelFit fit{.innovations = std::vector<double>(equations.size())};
+  Eigen::Matrix<double, measured_state_count, 1> loadings;
+  Eigen::VectorXd gains(size);
+  Eigen::Index count = measured_state_count;  // Of the states in use.
+  const auto apply_jumps = [&](int index) {
+    for (; count < size && jumps[count - measured_state_count].index <= index; ++count) {
+      means[count] = means[level_state];
+      covariance.col(count) = covariance.col(level_state);
+      covariance.row(count) = covariance.row(level_state);
+      covariance(level_state, level_state) +=
+          std::pow(jumps[count - measured_state_count].sigma_mw, 2);
+    }
+  };
+  for (int index = 0; index < std::ssize(equations); ++index) {
+    const BalanceEquation& equation = equations[index];
+    apply_jumps(index);
+    covariance(level_state, level_state) += std::pow(equation.drift_mw, 2);
+    means[error_state] *= error_retention;
+    covariance.row(error_state) *= error_retention;
+    covariance.col(error_state) *= error_retention;
+    covariance(error_state, error_state) += 1 - std::pow(error_retention, 2);
+    if (!equation.is_valid) {
+      continue;
+    }
+    loadings << equation.terms_mw, equation.model_error_mw, 1;
+    auto gain = gains.head(count);
+    gain.noalias() = covariance.topLeftCorner(count, measured_state_count).lazyProduct(loadings);
+    const double sigma_mw = std::sqrt(loadings.dot(gains.head<measured_state_count>()) +
+                                      std::pow(equation.noise_mw, 2));
+    const double innovation =
+        (equation.surplus_mw - loadings.dot(means.head<measured_state_count>())) / sigma_mw;
+    gain /= sigma_mw;
+    means.head(count) += innovation * gain;
+    covariance.topLeftCorner(count, count).noalias() -= gain * gain.transpose();
+    fit.innovations[index] = innovation;
+    fit.log_likelihood -= innovation * innovation / 2 + std::log(sigma_mw);
+  }
+  apply_jumps(std::numeric_limits<int>::max());
+
+  std::vector<Eigen::Index> states;
+  for (Eigen::Index state = measured_state_count; state < size; ++state) {
+    states.push_back(state);
+  }
+  states.push_back(level_state);
+  fit.levels_mw = means(states);
+  fit.covariance = covariance(states, states);
+  return fit;
+}
+
+}  // namespace zomara

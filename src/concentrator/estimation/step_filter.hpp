@@ -1,0 +1,46 @@
+#pragma once
+
+#include <Eigen/Core>
+#include <span>
+
+#include "concentrator/incident/grid_playback.hpp"
+
+namespace zomara {
+
+/// The power balance of one sample, in MW:
+///   surplus = level + sum of (coefficient * term) + model error + noise.
+/// The level is what no unit and no feeder explains. It rises when an unmetered source is lost.
+struct BalanceEquation {
+  /// The first terms are the errors of modelled machines. Each coefficient is standard normal.
+  enum Term : std::uint8_t { governor = machine_error_count, line_loss, unknown_flow, term_count };
+
+  bool is_valid = false;
+  double surplus_mw = 0;  ///< Units, less feeders, less nameplate line losses.
+  Eigen::Matrix<double, term_count, 1> terms_mw = decltype(terms_mw)::Zero();
+  double noise_mw = 0;        ///< The standard deviation of an error of this sample alone.
+  double model_error_mw = 0;  ///< That of an error that lasts for part of a swing.
+  double drift_mw = 0;        ///< That of the level's change since the previous sample.
+};
+
+/// The level may jump before equation `index`, by an amount with this standard deviation.
+struct LevelJump {
+  int index = 0;
+  double sigma_mw = 0;
+};
+
+/// The joint distribution of the level before each jump, and at the newest equation.
+struct LevelFit {
+  Eigen::VectorXd levels_mw;
+  Eigen::MatrixXd covariance;
+  std::vector<double> innovations;  ///< By equation, in standard deviations, or 0 if it is invalid.
+  double log_likelihood = 0;
+
+  /// The change of the level from before jump `first` to before jump `end`. The number of jumps
+  /// stands for the newest equation.
+  PowerEstimate get_change(Eigen::Index first, Eigen::Index end) const;
+};
+
+/// A Kalman filter over `equations`. `jumps` ascend by index.
+LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps);
+
+}  // namespace zomara

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+
+#include "concentrator/estimation/balance_sample.hpp"
+
+namespace zomara {
+
+using BalanceHistory = std::deque<BalanceSample>;
+
+/// A unit's electrical output, from the better of its two sources.
+struct UnitOutput {
+  enum class Source : std::uint8_t { none, meter, model };
+
+  Source source = Source::none;
+  std::complex<double> mva;
+};
+
+/// Knows which units run, and which meters can be believed. A later finding applies to the earlier
+/// samples too.
+class UnitSources {
+ public:
+  explicit UnitSources(std::size_t unit_count) : units_(unit_count) {}
+
+  /// Completes the units of the newest sample of `history`, and checks their meters.
+  void add_sample(BalanceHistory& history, const Grid& grid);
+
+  /// Starts the units that `states` shows online, and checks each meter against its output.
+  void apply_telemetry(const UnitStates& states, const BalanceHistory& history, const Grid& grid);
+
+  /// No value undoes a trip.
+  void set_trip(std::size_t unit, std::optional<SampleIndex> index);
+
+  /// The meter's readings from `index` on are ignored, until telemetry agrees with them.
+  void reject_meter(std::size_t unit, SampleIndex index);
+
+  bool is_online(std::size_t unit, SampleIndex index) const {
+    return index >= units_[unit].start_index && index < units_[unit].trip_index;
+  }
+  bool is_metered(const BalanceSample& sample, std::size_t unit) const;
+  UnitOutput get_output(const BalanceSample& sample, std::size_t unit) const;
+
+  /// It changes with every finding about earlier samples.
+  std::uint64_t get_revision() const { return revision_; }
+
+ private:
+  static constexpr SampleIndex never = std::numeric_limits<SampleIndex>::max();
+
+  struct Record {
+    SampleIndex start_index = never;
+    SampleIndex trip_index = never;
+    SampleIndex first_rejected_index = never;
+    SampleIndex last_rejected_index = never;
+    float offset_mw = 0;  ///< The setpoint by the meter, less that by telemetry.
+  };
+
+  void check_meter(const BalanceHistory& history, const Grid& grid, std::size_t unit);
+
+  std::vector<Record> units_;
+  std::uint64_t revision_ = 0;
+};
+
+}  // namespace zomara

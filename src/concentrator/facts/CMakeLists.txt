@@ -1,0 +1,1 @@
+zomara_add_library(facts PUBLIC zomara::incident)

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "common/protocol/telemetry.pb.h"
+#include "concentrator/facts/shed_ledger.hpp"
+#include "concentrator/incident/frame_assembler.hpp"
+
+namespace zomara {
+
+struct MeterSample {
+  float mw = NAN;  ///< NaN if the unit has no reading.
+  float mvar = 0;
+  std::optional<bool> is_online;
+};
+
+/// Everything that was measured at one sample.
+struct GridFrame {
+  BusFrame buses;
+  std::vector<float> tabled_mw;  ///< By bus: its closed feeders, at nominal voltage and frequency.
+  std::vector<float> load_ratios;   ///< By bus: measured over tabled load, or NaN.
+  std::vector<MeterSample> meters;  ///< By unit.
+  /// Load whose breakers moved while their substation was unheard, and that this frame first shows.
+  float reread_mw = 0;
+};
+
+/// Joins the readings of substations and meters into one frame for each sample.
+class FrameBuilder {
+ public:
+  /// `grid` must outlive the builder.
+  explicit FrameBuilder(const Grid& grid);
+
+  /// `part` is the sender's index among the two concentrators of the substation.
+  void add_reading(GridTime now, std::size_t part, const wire::SubstationReading& reading);
+
+  /// Returns false if the newest sample of `reading` was known already.
+  bool add_meter_reading(GridTime now, UnitId unit, const wire::MeterReading& reading);
+
+  /// Returns the next frame, once it is complete or its missing readings are overdue.
+  std::optional<GridFrame> take_frame(GridTime now, const ShedLedger& ledger);
+
+  /// In the newest frame, or NaN.
+  float get_voltage_pu(BusId bus) const { return voltages_pu_[to_index(bus)]; }
+
+  /// From a sample until the slowest substation has recently been heard.
+  Duration get_latency() const { return latency_; }
+
+ private:
+  using Parts = std::array<wire::SubstationReading, 2>;
+
+  struct Slot {
+    SampleIndex index = -1;
+    std::vector<Parts> substations;
+    std::vector<MeterSample> meters;
+    std::size_t substation_count = 0;  ///< Of those that have a reading.
+    std::size_t robust_count = 0;      ///< Of those that have enough to outvote a bad sensor.
+    std::size_t meter_count = 0;
+  };
+
+  struct SubstationState {
+    std::uint64_t open_breakers = 0;
+    SampleIndex index = to_sample_index(distant_past);  ///< Of the newest frame that had a reading.
+  };
+
+  Slot* find_slot(GridTime now, SampleIndex index);
+  void record_delay(Duration delay);
+  bool is_complete(const Slot& slot) const;
+  GridFrame build_frame(const Slot& slot, const ShedLedger& ledger);
+
+  const Grid* grid_;
+  std::vector<Slot> slots_;  ///< By sample index, modulo their number.
+  std::vector<SubstationState> substations_;
+  std::vector<float> voltages_pu_;
+  SampleIndex taken_index_ = 0;
+  Duration latency_{};
+  double mean_latency_s_ = 0;
+};
+
+}  // namespace zomara

@@ -1,0 +1,216 @@
+#include "concentrator/facts/shed_ledger.hpp"
+
+#include <numeric>
+
+#include "common/protocol/table_orders.hpp"
+#include "concentrator/facts/breaker_mask.hpp"
+
+namespace zomara {
+namespace {
+
+/// A relay is heard at every sample, or at every second one while a concentrator is down. This
+/// allows for one lost report even then.
+constexpr Duration min_report_timeout = 4 * sample_period + sample_period / 2;
+
+/// Tables arm a relay for this long after a report, so to skip it earlier would break the order.
+constexpr Duration late_relay_timeout = 1s;
+
+/// A feeder that has missed a round counts again only once its relay has shown for this long that
+/// it receives summaries. Higher ranks have replaced it by then.
+constexpr Duration missed_round_time = ShedSchedule::incident_count * sample_period;
+
+/// Loads swing by 30% within minutes. The leader corrects an unheard one once generation shows a
+/// change of this share.
+constexpr double unheard_drift_per_s = 0.02;
+constexpr double max_unheard_error_share = 0.08;
+
+}  // namespace
+
+ShedLedger::ShedLedger(const Grid& grid, const SystemOptions& options)
+    : grid_(&grid),
+      opening_time_(from_seconds(options.max_breaker_time_s)),
+      report_timeout_(min_report_timeout + get_sample_jitter(options)),
+      connection_time_(from_seconds(options.network_delay_s) + 2 * ShedSchedule::summary_period),
+      feeders_(grid.feeders.size()),
+      substations_(grid.substations.size()) {
+  for (std::size_t index = 0; index < feeders_.size(); ++index) {
+    feeders_[index].load_mw = grid.feeders[index].is_retired ? 0 : grid.feeders[index].peak_mw;
+  }
+}
+
+void ShedLedger::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) {
+  const wire::TableHeader& header = slice->header();
+  tabled_feeder_count_ = std::min<std::size_t>(header.feeder_count(), feeders_.size());
+  for (const wire::TableRow& row : slice->rows()) {
+    if (row.feeder() >= feeders_.size() || row.positions_size() != header.orders_size() ||
+        !std::isfinite(row.load_mw())) {
+      continue;
+    }
+    FeederRecord& record = feeders_[row.feeder()];
+    row_count_ += record.slice ? 0 : 1;
+    if (!record.slice || header.planned_ns() > record.slice->header().planned_ns()) {
+      record.slice = slice;
+      record.row = &row;
+      record.load_mw = record.opening_index || row.load_mw() == 0 ? record.load_mw : row.load_mw();
+      record.measured_mw = row.state() == wire::FEEDER_ARMED ? record.load_mw : record.measured_mw;
+    }
+  }
+}
+
+/// The breaker has moved after `previous_index`, and not after `index`.
+void ShedLedger::set_position(FeederRecord& record, bool is_open, SampleIndex previous_index,
+                              SampleIndex index) {
+  if (!is_open) {
+    record.opening_index.reset();
+    record.round_expiry = record.command_time = distant_past;
+    return;
+  }
+  // An opening in a long gap belongs to the newest shed of that gap, if there was one.
+  record.opening_index =
+      index - previous_index > ShedSchedule::max_fault_count && last_opening_index_ > previous_index
+          ? std::min(index, last_opening_index_)
+          : index;
+  record.is_manual = record.switch_time >= to_sample_time(previous_index) - report_timeout_;
+  if (to_sample_time(previous_index) <= distant_past) {
+    record.opening_index = previous_index;
+  } else if (!record.is_manual) {
+    last_opening_index_ = std::max(last_opening_index_, *record.opening_index);
+  }
+}
+
+void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& reading) {
+  SubstationRecord& substation = substations_[reading.substation()];
+  const GridTime time = to_sample_time(reading.sample_index());
+  if (time < substation.read_time - report_timeout_ || now - time > late_relay_timeout) {
+    return;
+  }
+  const GridTime previous_time = substation.read_time;
+  substation = {std::max(previous_time, time), now};
+  // Until summaries have had time to arrive, a relay that has none may still follow a round.
+  const std::uint64_t followers = summary_start_ && time > *summary_start_ + connection_time_
+                                      ? reading.connected_breakers()
+                                      : reading.operable_breakers();
+  const std::vector<FeederId>& feeders = grid_->substations[reading.substation()].feeders;
+  for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
+    FeederRecord& record = feeders_[to_index(feeders[breaker])];
+    const auto update_time = [breaker](GridTime& field, std::uint64_t mask, GridTime value) {
+      field = has_breaker(mask, breaker) ? std::max(field, value) : field;
+    };
+    update_time(record.report_time, reading.reporters(), now);
+    update_time(record.operable_time, followers, now);
+    update_time(record.command_time, reading.commanded_breakers(), time);
+    update_time(record.switch_time, reading.switched_breakers(), time);
+    if (const bool is_open = has_breaker(reading.open_breakers(), breaker);
+        time > previous_time && is_open != record.opening_index.has_value()) {
+      set_position(record, is_open, to_sample_index(previous_time), reading.sample_index());
+    }
+    record.is_manual |= record.opening_index && has_breaker(reading.switched_breakers(), breaker);
+  }
+}
+
+void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary) {
+  const wire::ShedRound& round = summary.round();
+  std::vector<std::uint32_t> excluded(summary.excluded_feeders_size());
+  std::partial_sum(summary.excluded_feeders().begin(), summary.excluded_feeders().end(),
+                   excluded.begin());
+  for (std::uint32_t index = 0; index < feeders_.size(); ++index) {
+    FeederRecord& record = feeders_[index];
+    const std::uint32_t rank = find_rank(record, round.order_id());
+    if (rank == 0 || rank > round.rank() || record.opening_index ||
+        std::ranges::binary_search(excluded, index)) {
+      continue;
+    }
+    const FeederState state = classify_closed_feeder(
+        now, record, substations_[to_index(grid_->feeders[index].substation)]);
+    if (state != FeederState::stuck) {
+      record.was_late = state != FeederState::available && state != FeederState::opening;
+      record.round_expiry = std::max(record.round_expiry, to_grid_time(round.expiry_ns()));
+    }
+  }
+}
+
+/// Returns 0 if the order does not arm the feeder.
+std::uint32_t ShedLedger::find_rank(const FeederRecord& record, std::uint64_t order_id) const {
+  const std::optional<int> index =
+      record.slice ? find_order_index(record.slice->header(), order_id) : std::nullopt;
+  if (!index || (record.row->state() == wire::FEEDER_DISARMED && !record.opening_index)) {
+    return 0;
+  }
+  const wire::RankPosition& position = record.row->positions(*index);
+  // With no armed load to displace, rounds count shadowed relays, and so get their true size.
+  const bool has_armed_load = record.slice->header().orders(*index).sheddable_mw() > 0;
+  return position.is_blocked() || (position.is_shadowed() && has_armed_load) ||
+                 position.rank() > feeders_.size()
+             ? 0
+             : position.rank();
+}
+
+FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord& record,
+                                               const SubstationRecord& substation) const {
+  const bool is_read = now - substation.arrival_time <= report_timeout_;
+  // A relay reports a command until it is overdue, so one that has stopped has failed.
+  const bool is_commanded = now - record.command_time < missed_round_time;
+  const GridTime deadline = is_commanded
+                                ? std::min(record.command_time + opening_time_,
+                                           std::max(record.command_time + report_timeout_ / 2,
+                                                    record.round_expiry + opening_time_))
+                                : record.round_expiry + opening_time_;
+  if (substation.read_time < deadline && (is_read || now < deadline + report_timeout_)) {
+    const bool is_heard = now - std::max(record.operable_time, record.command_time) <
+                          report_timeout_ + (now - substation.read_time);
+    return is_read && (is_commanded || (is_heard && !record.was_late)) ? FeederState::opening
+                                                                       : FeederState::pending;
+  }
+  if (is_commanded) {
+    return substation.read_time >= deadline ? FeederState::stuck : FeederState::silent;
+  }
+  const bool has_missed_round = now - deadline < missed_round_time;
+  if (now - record.operable_time <= report_timeout_ &&
+      (!has_missed_round || record.operable_time > deadline)) {
+    return FeederState::available;
+  }
+  // A relay that still reports, and is no follower, is not late.
+  return now - record.operable_time < late_relay_timeout && !has_missed_round &&
+                 record.report_time <= record.operable_time
+             ? FeederState::late
+             : FeederState::silent;
+}
+
+std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t order_id,
+                                                  SampleIndex first_index) const {
+  std::vector<LedgerEntry> entries;
+  for (std::size_t index = 0; index < feeders_.size(); ++index) {
+    const FeederRecord& record = feeders_[index];
+    const SubstationRecord& substation = substations_[to_index(grid_->feeders[index].substation)];
+    const bool is_switched =
+        record.opening_index ? record.is_manual : now - record.switch_time <= report_timeout_;
+    const std::uint32_t rank = find_rank(record, order_id);
+    if (is_switched || (record.opening_index ? *record.opening_index < first_index : rank == 0)) {
+      continue;
+    }
+    const GridTime loaded_time = record.opening_index ? to_sample_time(*record.opening_index) : now;
+    const double unheard_s = to_seconds(loaded_time - record.report_time - late_relay_timeout);
+    const double error_mw =
+        unheard_s <= 0 || now - loaded_time > ShedSchedule::max_fault_count * sample_period
+            ? 0
+            : std::max<double>(record.load_mw * std::min(unheard_drift_per_s * unheard_s,
+                                                         max_unheard_error_share),
+                               record.measured_mw - record.load_mw);
+    entries.push_back(
+        {.feeder = to_id<FeederId>(index),
+         .rank = rank,
+         .state = record.opening_index ? FeederState::open
+                                       : classify_closed_feeder(now, record, substation),
+         .load_mw = record.load_mw,
+         .error_mw = static_cast<float>(std::max(error_mw, 0.0)),
+         .is_unread = !record.opening_index && now - substation.arrival_time > report_timeout_,
+         .is_recent_opening =
+             now - record.round_expiry > late_relay_timeout &&
+             now - std::max(record.command_time, loaded_time - (record.opening_index ? 0s : 1h)) <
+                 report_timeout_});
+  }
+  std::ranges::stable_sort(entries, {}, &LedgerEntry::rank);
+  return entries;
+}
+
+}  // namespace zomara
