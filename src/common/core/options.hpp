@@ -26,8 +26,9 @@ struct SystemOptions {
   /// A feeder is in shadow mode until an operator arms it. Always set with real devices.
   bool start_in_shadow = false;
 
-  /// Each unit has a meter that reports its status and output at the sample rate.
-  bool unit_meters = false;
+  /// Each unit has a meter that reports its status and output at the sample rate. With real
+  /// devices, only a unit whose points are mapped has one.
+  bool unit_meters = true;
 
   /// A relay can trip every breaker of its substation, and has a station bus to its neighbours.
   bool backup_trip = false;
