@@ -14,3 +14,9 @@ Remembering which breakers were stuck does not help: the first restore has no su
 **Failed attempt.** Moving on after one attempt of the first step reaches every breaker of that test within 2 s. But after a leader's
 failure, healthy breakers then close in the reverse order (`Restore.RetriesAStepThatThePreviousLeaderNeverSent`), and a larger
 grid still has the fault.
+
+**Later.** The first step took four attempts, 3 s, because a lost order looked like a stuck breaker. Now each step gets one attempt until a
+breaker has closed. After that, the skipped feeders whose relays report no stuck breaker return to their ranks, so lost orders displace one step.
+An attempt that no leader followed to its end is repeated. The search covers 5 MW in 0.8 s, and a shorter chance can still be missed: to order
+more at once could close a step that relays take for a loss. Tests: `StuckBreakers.RestoreFindsABreakerThatIsOperableOnlyBriefly`,
+`CommandRace.RestoreReturnsToTheOrderAfterItsFirstOrdersWereLost`.

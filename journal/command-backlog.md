@@ -11,4 +11,4 @@
 - **What remains:** The fix does not cure saturated cores. With 35% of two cores taken, the shed still had no answer in 2 of 3 runs, and before
   the fix it had none in 2 of 2 runs with no other client. A leader takes commands only within its lease, 1.2 s from the start of its last write,
   so slow commits leave gaps. The outcome is reported as unknown. A backlog of switching commands also still delays a later one.
-- **Tests:** `Commands.ShedOvertakesABacklogOfSettingsButNoProtection`, `KnownIssueCommands`.
+- **Tests:** `Commands.ShedOvertakesABacklogOfSettingsButNoProtection`, `Commands.ShedIsAnsweredWhileCommitsOutlastTheLease`.

@@ -13,3 +13,14 @@
   it would prevent every restore during such a load.
 - **Tests:** `SmallerFallSoonAfterALargerOneVoidsAFieldCheck`, and in `FallDetector`: `SeesASmallLossSoonAfterALargerSwing`,
   `SeesASecondLossAtEveryDelay`, `SeesASmallLossAtEveryPhaseOfTheOscillationAfterAShed`, `SeesASmallLossInADecayingOscillation`.
+
+**Later,** the safe reading was chosen for the open case. A trough is a cycle only if it repeats two others in interval too, within a factor of 1.5.
+A third cycle counts as a fall until the fourth confirms it, and the last cycle counts once its successor is overdue.
+
+| Share of 10 s windows that leave a field check valid, 100 seeds | Pure | Two modes | Modulated | Driven by noise |
+|---|---|---|---|---|
+| Before | 100% | 93% | 72% | 54% |
+| With intervals and the last cycle | 100% | 92% | 66% | 44% |
+| With the third cycle too | 99% | 83% | 63% | 39% |
+
+Intervals between the deepest samples failed on a square wave, where those are arbitrary. Midpoints are used.

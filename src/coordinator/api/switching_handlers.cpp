@@ -7,16 +7,17 @@
 #include "coordinator/api/json.hpp"
 #include "coordinator/state/replica.hpp"
 #include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/interlocks.hpp"
 #include "coordinator/switching/manual_shed.hpp"
-#include "coordinator/switching/restore.hpp"
+#include "coordinator/switching/order.hpp"
 #include "coordinator/switching/restore_steps.hpp"
 
 namespace zomara::api {
 namespace {
 
-/// Indexed by `wire::ProgramStatus`.
-constexpr std::array<std::string_view, 5> program_status_names = {"none", "running", "completed",
-                                                                  "stopped", "aborted"};
+/// Indexed by `wire::ProgramStatus`. The API shows a starting or suspended program as running.
+constexpr std::array<std::string_view, wire::ProgramStatus_ARRAYSIZE> program_status_names = {
+    "none", "running", "completed", "stopped", "aborted", "running", "running"};
 
 Json encode_wait(const Grid& grid, const std::optional<ProgramWait>& wait) {
   if (!wait) {
@@ -33,8 +34,13 @@ Json encode_program(const wire::SwitchingProgram& program, decltype(find_restore
   if (program.status() == wire::PROGRAM_NONE) {
     return {};
   }
-  const bool is_between_steps = program.status() == wire::PROGRAM_RUNNING && !program.has_step();
-  const auto get_name = [&](const auto& target) { return grid.feeders[target.feeder()].name; };
+  std::vector<std::uint32_t> step_feeders;
+  for (const wire::BreakerOrder& order : state.orders()) {
+    if (order.program_id() == program.id() && is_in_step(order)) {
+      step_feeders.push_back(order.target().feeder());
+    }
+  }
+  const bool is_between_steps = is_running(program) && step_feeders.empty();
   return {{"status", program_status_names.at(program.status())},
           {"stop_reason", encode_if(!program.stop_reason().empty(), program.stop_reason())},
           {"waiting", is_between_steps ? encode_wait(grid, find_wait(context, state)) : Json()},
@@ -43,7 +49,7 @@ Json encode_program(const wire::SwitchingProgram& program, decltype(find_restore
           {"requested_mw", encode_if(program.has_requested_mw(), program.requested_mw())},
           {"switched_mw", round_value(program.switched_mw())},
           {"switched_count", program.switched_count()},
-          {"step_feeders", encode_array(program.step().targets(), get_name)},
+          {"step_feeders", encode_feeders(grid, step_feeders)},
           {"failed_feeders", encode_feeders(grid, program.failed_feeders())}};
 }
 
@@ -113,7 +119,7 @@ void require_reachable_fleet(const ApiRequest& request) {
 
 bool includes_running_shed(double mw, const SwitchingContext& context, wire::SwitchingState state) {
   return start_manual_shed({mw}, {}, context, state).is_accepted &&
-         state.manual_shed().requested_mw() + state.manual_shed().suspended_mw() > mw;
+         state.manual_shed().requested_mw() + state.manual_shed().shed_plan().deferred_mw() > mw;
 }
 
 }  // namespace
@@ -174,7 +180,7 @@ HttpResponse get_restore(const ApiRequest& request) {
   const double next_load_mw = next == feeders.end() ? 0 : context[next->feeder].load_mw;
   const auto get_substation_name = [&](SubstationId substation) { return grid[substation].name; };
   page["interlocks"] = encode_array(
-      check_restore_interlocks(context, state, next_load_mw),
+      check_closing_interlocks(context, state, next_load_mw),
       [&](const Interlock& interlock) -> Json {
         return {{"name", interlock.name},
                 {"is_satisfied", interlock.is_satisfied},

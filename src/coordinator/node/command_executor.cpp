@@ -11,6 +11,7 @@
 #include "coordinator/node/command_order.hpp"
 #include "coordinator/node/settings.hpp"
 #include "coordinator/switching/program.hpp"
+#include "coordinator/switching/switching.hpp"
 #include "coordinator/tables/line_status.hpp"
 #include "coordinator/tables/shadow_settings.hpp"
 
@@ -128,6 +129,9 @@ struct ActionVisitor {
     }
     set_outcome(effect.outcome, result);
     effect.is_pending = result.is_pending;
+    if (result.is_pending) {
+      effect.outcome.set_time_ns(to_nanoseconds(result.request_time));
+    }
     if (result.is_accepted) {
       effect.records.push_back({Stream::switching, serialize_switching_state(std::move(state))});
       effect.log_records = std::move(result.log_records);
@@ -223,13 +227,15 @@ CommandEffect execute_command(const Observations& node, const OperatorCommand& c
 }
 
 void resolve_pending_requests(const stored::PendingRequests& requests,
-                              const SwitchingContext& context, const wire::SwitchingState& state,
+                              const std::vector<SwitchingResult>& answers, GridTime now,
                               WriteBatch& batch) {
   stored::PendingRequests remaining;
   for (stored::AuditEntry entry : requests.entries()) {
-    if (const auto result = find_restore_outcome(to_grid_time(entry.time_ns()), context, state)) {
-      set_outcome(entry, *result);
-      entry.set_resolved_ns(to_nanoseconds(context.now));
+    const auto answer =
+        std::ranges::find(answers, to_grid_time(entry.time_ns()), &SwitchingResult::request_time);
+    if (answer != answers.end()) {
+      set_outcome(entry, *answer);
+      entry.set_resolved_ns(to_nanoseconds(now));
       batch.push_back({Stream::audit, entry.SerializeAsString()});
     } else {
       *remaining.add_entries() = std::move(entry);

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "coordinator/node/observations.hpp"
+#include "coordinator/switching/result.hpp"
 
 namespace zomara {
 
@@ -22,7 +23,7 @@ CommandEffect execute_command(const Observations& node, const OperatorCommand& c
 
 /// Adds to `batch` the audit entry of each pending request whose outcome `state` decides.
 void resolve_pending_requests(const stored::PendingRequests& requests,
-                              const SwitchingContext& context, const wire::SwitchingState& state,
+                              const std::vector<SwitchingResult>& answers, GridTime now,
                               WriteBatch& batch);
 
 }  // namespace zomara

@@ -238,7 +238,8 @@ void Coordinator::handle_trip_measurement(TripMeasurement measurement, Coordinat
 }
 
 void Coordinator::handle_command(Now now, OperatorCommand command, CoordinatorOutput& output) {
-  if (!implementation_->node.replica.has_lease(now)) {
+  // A command needs no lease, because its own write proves the leadership.
+  if (!implementation_->node.replica.is_committing(now)) {
     return output.command_results.push_back(make_not_leader_result(command.request_id));
   }
   implementation_->leader->add_command(now, std::move(command), output);

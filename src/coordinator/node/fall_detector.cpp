@@ -33,33 +33,65 @@ constexpr std::size_t median_sample_count = 7;
 constexpr double max_cycle_depth_ratio = 1.5;
 /// The first cycle starts from rest, so it has about half of the depth of the next.
 constexpr double min_first_cycle_ratio = 0.45;
+/// Successive periods differ by less than this factor, also from rest. A missing cycle makes it 2.
+constexpr double max_period_ratio = 1.5;
 
 }  // namespace
+
+std::optional<Duration> FallDetector::TroughTracker::find_period(const Trough& trough) const {
+  const auto is_similar = [&](const Trough& earlier, double min_ratio) {
+    const double ratio = earlier.depth_share / trough.depth_share;
+    return ratio > min_ratio && ratio < max_cycle_depth_ratio;
+  };
+  for (auto second = earlier_.begin(); second != earlier_.end(); ++second) {
+    const Duration period = trough.get_midpoint() - second->get_midpoint();
+    const auto is_first = [&](const Trough& first) {
+      const Duration interval = second->get_midpoint() - first.get_midpoint();
+      return is_similar(first, min_first_cycle_ratio) &&
+             std::max(period, interval) < max_period_ratio * std::min(period, interval);
+    };
+    if (is_similar(*second, 1 / max_cycle_depth_ratio) &&
+        std::any_of(earlier_.begin(), second, is_first)) {
+      return period;
+    }
+  }
+  return std::nullopt;
+}
 
 std::optional<FrequencyFall> FallDetector::TroughTracker::add_sample(const FrequencyFall& sample,
                                                                      double difference_share,
                                                                      double threshold_share) {
   if (difference_share < -threshold_share / 2) {
-    if (!current_ || -difference_share > current_->depth_share) {
-      current_ = {-difference_share, sample};
+    current_ = current_.value_or(Trough{.start_time = sample.time});
+    current_->end_time = sample.time;
+    if (-difference_share > current_->depth_share) {
+      current_->depth_share = -difference_share;
+      current_->deepest_sample = sample;
     }
     return std::nullopt;
   }
   const std::optional<Trough> trough = std::exchange(current_, std::nullopt);
   if (!trough) {
-    return std::nullopt;
+    // Only the next cycle shows that a trough was not a loss at the time when a cycle was due.
+    const bool has_oscillation_ended = last_cycle_ && sample.time > last_cycle_->deadline;
+    return has_oscillation_ended
+               ? std::optional(std::exchange(last_cycle_, std::nullopt)->trough.deepest_sample)
+               : std::nullopt;
   }
   std::erase_if(earlier_, [&](const Trough& earlier) {
     return trough->deepest_sample.time - earlier.deepest_sample.time > 2 * max_swing_period;
   });
-  const auto count_troughs = [&](double min_ratio) {
-    return std::ranges::count_if(earlier_, [&](const Trough& earlier) {
-      const double ratio = earlier.depth_share / trough->depth_share;
-      return ratio > min_ratio && ratio < max_cycle_depth_ratio;
-    });
-  };
-  const bool is_recurring =
-      count_troughs(1 / max_cycle_depth_ratio) >= 1 && count_troughs(min_first_cycle_ratio) >= 2;
+  const std::optional<Duration> period = find_period(*trough);
+  const bool is_recurring = period.has_value();
+  const bool follows_cycle = last_cycle_.has_value();
+  if (last_cycle_ &&
+      trough->depth_share > min_first_cycle_ratio * last_cycle_->trough.depth_share) {
+    last_cycle_.reset();
+  }
+  if (is_recurring && !last_cycle_ && trough->depth_share > threshold_share) {
+    last_cycle_ = {*trough, sample.time + from_seconds(max_period_ratio * to_seconds(*period)),
+                   follows_cycle};
+  }
   // A decaying oscillation leaves room for a loss within the range of its first swing.
   const bool is_decaying = std::ranges::any_of(earlier_, [&](const Trough& earlier) {
     return !earlier.is_recurring && earlier.depth_share > trough->depth_share + threshold_share &&
@@ -158,6 +190,14 @@ void FallDetector::describe_falls(SwitchingContext& context) const {
   context.recent_falls = falls_;
   context.fall_times = fall_times_;
   context.last_swing = last_swing_;
+  for (const TroughTracker* tracker : {&first_difference_troughs_, &second_difference_troughs_}) {
+    if (const auto cycle = tracker->get_unconfirmed_cycle();
+        cycle && cycle->time > context.last_fall) {
+      context.last_fall = cycle->time;
+      context.recent_falls.push_back(*cycle);
+      context.fall_times.push_back(cycle->time);
+    }
+  }
 }
 
 }  // namespace zomara

@@ -31,18 +31,41 @@ class FallDetector {
     double depth_share = 0;
     FrequencyFall deepest_sample;
     bool is_recurring = false;
+    GridTime start_time;
+    GridTime end_time;
+
+    /// In a flat trough, the time of the deepest sample is arbitrary.
+    GridTime get_midpoint() const { return start_time + (end_time - start_time) / 2; }
   };
 
   /// Finds the troughs of one difference that are not cycles of an oscillation.
   class TroughTracker {
    public:
     /// Returns the deepest sample of a trough that has just ended, if that is deeper than
-    /// `threshold_share` and does not repeat two recent troughs.
+    /// `threshold_share` and does not repeat two recent troughs in depth and interval. The last
+    /// cycle of an oscillation is returned once the next one is overdue.
     std::optional<FrequencyFall> add_sample(const FrequencyFall& sample, double difference_share,
                                             double threshold_share);
 
+    /// Returns the deepest sample of an oscillation's third cycle, until the fourth confirms it.
+    std::optional<FrequencyFall> get_unconfirmed_cycle() const {
+      return last_cycle_ && !last_cycle_->is_confirmed
+                 ? std::optional(last_cycle_->trough.deepest_sample)
+                 : std::nullopt;
+    }
+
    private:
+    struct Cycle {
+      Trough trough;
+      GridTime deadline;          ///< For the next cycle.
+      bool is_confirmed = false;  ///< It follows another recurring trough.
+    };
+
+    /// Returns the longest interval at which `trough` is the third of three similar troughs.
+    std::optional<Duration> find_period(const Trough& trough) const;
+
     std::optional<Trough> current_;
+    std::optional<Cycle> last_cycle_;
     std::deque<Trough> earlier_;
   };
 

@@ -123,21 +123,23 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
   }
   switching_step_time_ = now;
   add_open_lines(node_, batch);
-  const stored::PendingRequests& requests = node_.get_state().pending_requests;
-  if (is_switching_active(node_.switching) || !requests.entries().empty()) {
-    const SwitchingContext context = node_.make_switching_context(now);
+  if (is_switching_active(node_.switching)) {
     wire::SwitchingState state = node_.switching;
-    if (advance_switching(context, state)) {
-      batch.push_back({Stream::switching, serialize_switching_state(state)});
+    const std::vector<SwitchingResult> answers =
+        advance_switching(node_.make_switching_context(now), state);
+    if (std::string bytes = serialize_switching_state(std::move(state));
+        bytes != node_.get_state().switching) {
+      batch.push_back({Stream::switching, std::move(bytes)});
     }
-    resolve_pending_requests(requests, context, state, batch);
+    resolve_pending_requests(node_.get_state().pending_requests, answers, now, batch);
   }
   node_.alarms.prepare_write(node_.get_state().alarms, batch);
   return batch;
 }
 
 void Leader::send_switch_orders(Now now, Outbox& outbox) {
-  if (!is_switching_active(node_.switching) || !node_.replica.has_lease(now) ||
+  // An order needs no lease: every later leader treats it as in flight until its committed expiry.
+  if (!is_switching_active(node_.switching) || !node_.replica.is_committing(now) ||
       now.grid - switch_order_time_ < switching_period) {
     return;
   }

@@ -243,15 +243,20 @@ void Observations::follow_store(GridTime now, std::vector<std::string>& log_line
 }
 
 void Observations::parse_switching() {
-  if (get_state().switching == switching_bytes_) {
+  std::vector<GridTime> request_times;
+  for (const stored::AuditEntry& entry : get_state().pending_requests.entries()) {
+    request_times.push_back(to_grid_time(entry.time_ns()));
+  }
+  if (get_state().switching == switching_bytes_ && request_times == request_times_) {
     return;
   }
+  request_times_ = std::move(request_times);
   switching_bytes_ = get_state().switching;
   switching.Clear();
   switching_error_.clear();
   try {
     if (!switching_bytes_.empty()) {
-      switching = parse_switching_state(switching_bytes_, *config.grid);
+      switching = parse_switching_state(switching_bytes_, *config.grid, request_times_);
     }
   } catch (const InputError& error) {
     switching_error_ = error.what();

@@ -97,6 +97,7 @@ struct Observations {
   GridTime load_validation_time_;
   std::uint64_t modelled_version_ = 0;
   std::string switching_bytes_;
+  std::vector<GridTime> request_times_;  ///< Those with which `switching_bytes_` was parsed.
   std::string switching_error_;
   std::string logged_error_;
   bool has_read_tables_ = false;

@@ -52,6 +52,11 @@ class Replica {
   bool has_lease(Now now) const {
     return is_leading_ && now.monotonic - lease_start_ < lease_duration;
   }
+  /// True while its writes commit, even if each takes longer than the lease.
+  bool is_committing(Now now) const {
+    return has_lease(now) || (is_leading_ && available_since_ &&
+                              now.monotonic - head_change_time_ < max_store_timeout);
+  }
   /// The latest time at which the last committed write can have applied.
   GridTime get_commit_time() const { return commit_time_; }
   /// How long the last committed write took, up to `lease_duration`.

@@ -6,8 +6,8 @@
 #include <fmt/core.h>
 #include <boost/range/iterator_range_core.hpp>
 
-#include "coordinator/switching/ordered_closings.hpp"
-#include "coordinator/switching/program.hpp"
+#include "coordinator/switching/order.hpp"
+#include "coordinator/switching/repeated_field.hpp"
 
 namespace zomara {
 namespace {
@@ -18,10 +18,7 @@ std::string format_note(const std::string& note) { return note.empty() ? "" : " 
 std::vector<FeederId> find_closing_feeders(const std::set<FeederId>& feeders,
                                            const SwitchingContext& context,
                                            const wire::SwitchingState& state) {
-  std::vector<FeederId> ordered = list_unseen_closings(context, state);
-  for (const wire::SwitchTarget& target : state.restore().step().targets()) {
-    ordered.push_back(FeederId{target.feeder()});
-  }
+  const std::vector<FeederId> ordered = list_unseen_closings(context, state);
   std::vector<FeederId> closing;
   std::ranges::copy_if(feeders, std::back_inserter(closing),
                        [&](FeederId feeder) { return std::ranges::count(ordered, feeder) > 0; });
@@ -147,8 +144,7 @@ SwitchingResult remove_tags(const TagCommand& command, const std::string& operat
     return ids.empty() ? is_on_feeders(tag) : ids.contains(tag.id());
   };
   const std::string removed = describe_tags(grid, state, is_removed);
-  auto& tags = *state.mutable_tags();
-  tags.erase(std::remove_if(tags.begin(), tags.end(), is_removed), tags.end());
+  erase_elements_if(*state.mutable_tags(), is_removed);
   return make_acceptance(fmt::format("Removed: {}. Remaining on these feeders: {}.{}", removed,
                                      describe_tags(grid, state, is_on_feeders),
                                      format_note(command.note)));

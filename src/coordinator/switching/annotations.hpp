@@ -3,7 +3,10 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/switching/switching.hpp"
+#include "coordinator/switching/command.hpp"
+#include "coordinator/switching/context.hpp"
+#include "coordinator/switching/result.hpp"
+#include "coordinator/switching/switching.pb.h"
 
 // What operators record about breakers: do-not-close tags and field checks.
 

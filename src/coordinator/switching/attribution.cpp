@@ -4,9 +4,8 @@
 #include <map>
 #include <set>
 
-#include "common/protocol/log_limits.hpp"
 #include "coordinator/switching/annotations.hpp"
-#include "coordinator/switching/program.hpp"
+#include "coordinator/switching/order.hpp"
 
 namespace zomara {
 namespace {
@@ -17,18 +16,15 @@ constexpr Duration max_estimate_error = 1500ms;
 /// Feeders that open this close together belong to one round of a cut.
 constexpr Duration max_round_spread = 150ms;
 
-GridTime get_deadline(const wire::OrderedOpening& order) {
-  return to_grid_time(order.expiry_ns()) + max_travel_time;
-}
-
-bool is_unseen(const wire::OrderedOpening& order, const SwitchingFeeder& feeder) {
-  return feeder.breaker.operation_count < order.operation_count() &&
+bool is_unseen(const wire::BreakerOrder& order, const SwitchingFeeder& feeder) {
+  return !order.is_close() && feeder.breaker.operation_count <= order.target().operation_count() &&
          feeder.read_time < get_deadline(order);
 }
 
 /// True if the last opening of `feeder` has no known cause and can have resulted from `order`.
-bool matches_order(const wire::OrderedOpening& order, const SwitchingFeeder& feeder) {
-  return feeder.breaker.operation_count == order.operation_count() &&
+bool matches_order(const wire::BreakerOrder& order, const SwitchingFeeder& feeder) {
+  return !order.is_close() &&
+         feeder.breaker.operation_count == order.target().operation_count() + 1 &&
          feeder.cause == wire::CAUSE_UNKNOWN &&
          feeder.opening_time <=
              get_deadline(order) + (feeder.is_opening_timed ? 0s : max_estimate_error);
@@ -82,54 +78,43 @@ void attribute_to_cuts(const OrderTimes& order_times, SwitchingContext& context)
 
 }  // namespace
 
-void record_ordered_openings(const SwitchingContext& context, wire::SwitchingState& state) {
-  // By feeder and count: an order explains its opening until the next one has been read.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, wire::OrderedOpening> orders;
-  for (const wire::OrderedOpening& order : state.ordered_openings()) {
-    const SwitchingFeeder& feeder = context.feeders[order.feeder()];
-    if (is_unseen(order, feeder) || matches_order(order, feeder)) {
-      orders[{order.feeder(), order.operation_count()}] = order;
-    }
-  }
-  const wire::SwitchingStep& step = state.manual_shed().step();
-  for (const wire::SwitchTarget& target : step.targets()) {
-    wire::OrderedOpening& order = orders[{target.feeder(), target.operation_count() + 1}];
-    order.set_feeder(target.feeder());
-    order.set_operation_count(target.operation_count() + 1);
-    order.set_started_ns(step.started_ns());
-    order.set_expiry_ns(step.expiry_ns());
-  }
-  state.clear_ordered_openings();
-  for (auto& [key, order] : orders) {
-    *state.add_ordered_openings() = std::move(order);
-  }
+bool is_incident_in_progress(const SwitchingContext& context) {
+  return context.last_automatic_opening > context.now - incident_hold_time;
+}
+
+bool may_explain_opening(const wire::BreakerOrder& order, const SwitchingContext& context) {
+  const SwitchingFeeder& feeder = context.feeders[order.target().feeder()];
+  return is_unseen(order, feeder) || matches_order(order, feeder);
 }
 
 std::vector<wire::SwitchTarget> list_unseen_openings(const SwitchingContext& context,
                                                      const wire::SwitchingState& state) {
   std::vector<wire::SwitchTarget> openings;
-  for (const wire::OrderedOpening& order : state.ordered_openings()) {
-    if (is_unseen(order, context.feeders[order.feeder()])) {
-      openings.push_back(make_target(FeederId{order.feeder()}, context));
-      openings.back().set_operation_count(order.operation_count());
+  for (const wire::BreakerOrder& order : state.orders()) {
+    if (is_unseen(order, context.feeders[order.target().feeder()])) {
+      openings.push_back(make_target(FeederId{order.target().feeder()}, context));
+      openings.back().set_operation_count(order.target().operation_count() + 1);
     }
   }
   return openings;
 }
 
 GridTime find_order_deadline(const wire::SwitchingState& state, FeederId feeder) {
-  const auto& orders = state.ordered_openings();
-  const auto order = std::ranges::find(orders.rbegin(), orders.rend(), to_index(feeder),
-                                       &wire::OrderedOpening::feeder);
-  return order == orders.rend() ? GridTime() : get_deadline(*order);
+  GridTime deadline;
+  for (const wire::BreakerOrder& order : state.orders()) {
+    if (!order.is_close() && order.target().feeder() == to_index(feeder)) {
+      deadline = std::max(deadline, get_deadline(order));
+    }
+  }
+  return deadline;
 }
 
 void attribute_openings(const wire::SwitchingState& state, SwitchingContext& context) {
   OrderTimes order_times;
-  for (const wire::OrderedOpening& order : state.ordered_openings()) {
-    SwitchingFeeder& feeder = context.feeders[order.feeder()];
+  for (const wire::BreakerOrder& order : state.orders()) {
+    SwitchingFeeder& feeder = context.feeders[order.target().feeder()];
     if (matches_order(order, feeder)) {
-      order_times[order.feeder()] = to_grid_time(order.started_ns());
+      order_times[order.target().feeder()] = to_grid_time(order.started_ns());
       // Without a time, a crew may have opened the breaker long after the order expired.
       feeder.is_presumed_shed = feeder.is_opening_timed;
     }

@@ -14,8 +14,11 @@ namespace zomara {
 /// soon.
 inline constexpr Duration incident_hold_time = 3s;
 
-/// Adds the openings of the manual shed's step to `state`, and drops those that are settled.
-void record_ordered_openings(const SwitchingContext& context, wire::SwitchingState& state);
+/// True within `incident_hold_time` of an automatic opening.
+bool is_incident_in_progress(const SwitchingContext& context);
+
+/// True if `order` may have caused an opening that has not been read, or whose cause the log lacks.
+bool may_explain_opening(const wire::BreakerOrder& order, const SwitchingContext& context);
 
 /// Returns the ordered openings that may have happened since their breakers were last read.
 std::vector<wire::SwitchTarget> list_unseen_openings(const SwitchingContext& context,

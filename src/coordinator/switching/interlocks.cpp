@@ -7,8 +7,8 @@
 
 #include "coordinator/switching/annotations.hpp"
 #include "coordinator/switching/attribution.hpp"
-#include "coordinator/switching/ordered_closings.hpp"
-#include "coordinator/switching/program.hpp"
+#include "coordinator/switching/order.hpp"
+#include "coordinator/switching/result.hpp"
 
 namespace zomara {
 namespace {
@@ -94,8 +94,7 @@ UnseenSheds find_unseen_sheds(const SwitchingContext& context, const wire::Switc
   if (!may_shed_unseen(context)) {
     return {};
   }
-  const GridTime pickup_end =
-      to_grid_time(state.restore().last_switched_ns()) + max_pickup_fall_time;
+  const GridTime pickup_end = to_grid_time(state.last_closing_ns()) + max_pickup_fall_time;
   UnseenSheds sheds{
       .fall_time = context.last_fall > pickup_end ? context.last_fall : GridTime(),
       .swing_time = context.last_swing > pickup_end ? context.last_swing : GridTime()};
@@ -253,6 +252,26 @@ Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingS
               "Generation has {:.1f} MW of headroom above a spinning reserve of {:.1f} MW; the "
               "next feeder needs {:.1f} MW with cold-load pickup.",
               headroom_mw, get_spinning_reserve_mw(context), pickup_mw)};
+}
+
+std::vector<Interlock> check_closing_interlocks(const SwitchingContext& context,
+                                                const wire::SwitchingState& state,
+                                                double next_load_mw) {
+  return {check_frequency_steady(context), check_log_complete(context, state),
+          check_telemetry_fresh(context), check_headroom(context, state, next_load_mw),
+          check_tags_intact(context)};
+}
+
+std::optional<Interlock> find_failed_interlock(const SwitchingContext& context,
+                                               const wire::SwitchingState& state,
+                                               const std::vector<FeederId>& feeders) {
+  const double next_load_mw = feeders.empty() ? 0 : context[feeders.front()].load_mw;
+  for (Interlock& interlock : check_closing_interlocks(context, state, next_load_mw)) {
+    if (!interlock.is_satisfied) {
+      return std::move(interlock);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace zomara

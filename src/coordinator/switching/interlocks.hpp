@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,7 +19,7 @@ constexpr double get_pickup_mw(double load_mw) {
   return load_mw > 0 ? cold_load_factor * load_mw : 0;
 }
 
-/// One condition of a restore.
+/// One condition of closing breakers.
 struct Interlock {
   std::string_view name;
   std::string_view refusal_reason;  ///< The reason that a restore gets while it is not satisfied.
@@ -51,6 +52,17 @@ Interlock check_telemetry_fresh(const SwitchingContext& context);
 /// Generation can pick up a feeder that carried `load_mw` and still keep the spinning reserve.
 Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
                          double load_mw);
+
+/// Returns every condition for closing a feeder that carried `next_load_mw`.
+std::vector<Interlock> check_closing_interlocks(const SwitchingContext& context,
+                                                const wire::SwitchingState& state,
+                                                double next_load_mw);
+
+/// Returns the first condition that keeps a step from closing the first of `feeders`, or any feeder
+/// if there are none.
+std::optional<Interlock> find_failed_interlock(const SwitchingContext& context,
+                                               const wire::SwitchingState& state,
+                                               const std::vector<FeederId>& feeders = {});
 
 /// Returns for how long the frequency condition has held.
 Duration get_steady_duration(const SwitchingContext& context);

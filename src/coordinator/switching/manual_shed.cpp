@@ -6,7 +6,9 @@
 #include <fmt/core.h>
 
 #include "coordinator/switching/attribution.hpp"
-#include "coordinator/switching/program.hpp"
+#include "coordinator/switching/executor.hpp"
+#include "coordinator/switching/order.hpp"
+#include "coordinator/switching/repeated_field.hpp"
 
 namespace zomara {
 namespace {
@@ -25,10 +27,6 @@ constexpr double rise_duration_s = 2;
 /// swings and for changes of load.
 constexpr double usable_band_share = 0.75;
 
-bool is_manual_shed_suspended(const SwitchingContext& context) {
-  return context.last_automatic_opening > context.now - incident_hold_time;
-}
-
 /// During commissioning, a shed proves the trip circuit of the only armed feeder, whatever its
 /// load.
 bool is_trip_test(const SwitchingContext& context) {
@@ -39,62 +37,122 @@ bool is_trip_test(const SwitchingContext& context) {
   return first != context.ranking.end() && std::none_of(first + 1, context.ranking.end(), is_armed);
 }
 
-/// True if `program` could open the feeder once its relay is reachable.
-bool is_eligible(FeederId id, const wire::SwitchingProgram& program,
-                 const SwitchingContext& context) {
-  const SwitchingFeeder& feeder = context[id];
-  return (*context.grid)[id].is_sheddable && !feeder.is_blocked && !feeder.is_blocked_at_relay &&
-         !feeder.breaker.is_open && (feeder.load_mw > 0 || is_trip_test(context)) &&
-         !has_failed(program, id) &&
-         std::ranges::count(program.pending(), to_index(id), &wire::SwitchTarget::feeder) == 0;
-}
-
-/// Returns the feeders that can be opened now, cheapest first.
-std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
-                                      const SwitchingContext& context) {
-  std::vector<FeederId> candidates;
-  for (const FeederId id : context.ranking) {
-    if (context[id].is_known && context[id].is_relay_reachable &&
-        is_eligible(id, program, context)) {
-      candidates.push_back(id);
+/// Returns the targets of the orders of `program` in `phase`.
+std::vector<wire::SwitchTarget> list_targets(wire::OrderPhase phase,
+                                             const wire::SwitchingProgram& program,
+                                             const wire::SwitchingState& state) {
+  std::vector<wire::SwitchTarget> targets;
+  for (const wire::BreakerOrder& order : state.orders()) {
+    if (order.program_id() == program.id() && order.phase() == phase) {
+      targets.push_back(order.target());
     }
   }
-  return candidates;
+  return targets;
 }
 
-/// A breaker that has not been read since its order counts as open.
-double get_remaining_mw(const wire::SwitchingProgram& program) {
-  double remaining_mw = program.requested_mw() - program.switched_mw();
-  for (const wire::SwitchTarget& target : program.pending()) {
-    remaining_mw -= target.load_mw();
+double sum_load_mw(const std::vector<wire::SwitchTarget>& targets) {
+  double total_mw = 0;
+  for (const wire::SwitchTarget& target : targets) {
+    total_mw += target.load_mw();
   }
-  return remaining_mw;
+  return total_mw;
 }
 
-double get_unordered_mw(const wire::SwitchingProgram& program) {
-  double unordered_mw = get_remaining_mw(program) + program.suspended_mw();
-  for (const wire::SwitchTarget& target : program.step().targets()) {
-    unordered_mw -= target.load_mw();
+/// What a manual shed has left to do.
+struct ShedProgress {
+  /// A breaker that has not been read since its order expired counts as open.
+  double remaining_mw = 0;
+  bool has_unread_order = false;
+  bool has_unreachable_feeder = false;  ///< That it could otherwise open.
+  std::vector<FeederId> candidates;     ///< The feeders that can be opened now, cheapest first.
+  std::vector<FeederId> feeders;        ///< The first candidates, which would complete it.
+};
+
+ShedProgress get_progress(const wire::SwitchingProgram& program, const SwitchingContext& context,
+                          const wire::SwitchingState& state) {
+  const std::vector<wire::SwitchTarget> unread = list_targets(wire::ORDER_EXPIRED, program, state);
+  ShedProgress progress{
+      .remaining_mw = program.requested_mw() - program.switched_mw() - sum_load_mw(unread),
+      .has_unread_order = !unread.empty()};
+  const bool is_test = is_trip_test(context);
+  for (const FeederId id : context.ranking) {
+    const SwitchingFeeder& feeder = context[id];
+    if (!(*context.grid)[id].is_sheddable || feeder.is_blocked || feeder.is_blocked_at_relay ||
+        feeder.breaker.is_open || (feeder.load_mw <= 0 && !is_test) || has_failed(program, id) ||
+        std::ranges::count(unread, to_index(id), &wire::SwitchTarget::feeder) > 0) {
+      continue;
+    }
+    if (feeder.is_known && feeder.is_relay_reachable) {
+      progress.candidates.push_back(id);
+    } else {
+      progress.has_unreachable_feeder = true;
+    }
   }
-  return std::max(unordered_mw, 0.0);
-}
-
-/// Returns the feeders that would complete `program`, cheapest first.
-std::vector<FeederId> list_remaining_feeders(const wire::SwitchingProgram& program,
-                                             const SwitchingContext& context) {
-  double remaining_mw = get_remaining_mw(program);
-  std::vector<FeederId> feeders;
-  for (const FeederId feeder : list_candidates(program, context)) {
+  double remaining_mw = progress.remaining_mw;
+  for (const FeederId feeder : progress.candidates) {
     // The relays' own rule: a feeder opens if the amount covers half of it. Any request opens one.
     const bool is_first =
-        feeders.empty() && program.switched_count() == 0 && program.pending().empty();
+        progress.feeders.empty() && program.switched_count() == 0 && unread.empty();
     if (!is_first && context[feeder].load_mw / 2 > remaining_mw) {
       break;
     }
     remaining_mw -= context[feeder].load_mw;
-    feeders.push_back(feeder);
+    progress.feeders.push_back(feeder);
   }
-  return feeders;
+  return progress;
+}
+
+/// Returns the shed that a new request adds to. If a restore has suspended the running one, the
+/// request countermands that restore, whose answer decides on the rest of the suspended shed.
+wire::SwitchingProgram select_program(const std::string& operator_name,
+                                      const SwitchingContext& context,
+                                      const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& current = state.manual_shed();
+  if (is_running(current) && !is_running(state.restore())) {
+    return current;
+  }
+  wire::SwitchingProgram program = make_program(operator_name, context.now, state);
+  wire::ShedPlan& plan = *program.mutable_shed_plan();
+  if (is_running(current)) {
+    plan.set_deferred_mw(
+        std::max(0.0, get_progress(current, context, state).remaining_mw +
+                          current.shed_plan().deferred_mw() -
+                          sum_load_mw(list_targets(wire::ORDER_WITHDRAWN, current, state))));
+    plan.set_deferring_restore_id(state.restore().id());
+  }
+  return program;
+}
+
+void record_opening(const wire::SwitchTarget& target, const SwitchingContext& context,
+                    wire::SwitchingProgram& program) {
+  const wire::OpeningCause cause = context.feeders[target.feeder()].cause;
+  if (cause != wire::CAUSE_ADAPTIVE && cause != wire::CAUSE_FALLBACK) {
+    count_operation(target, program);  // Otherwise its load belongs to the automatic cut.
+    erase_elements_if(*program.mutable_failed_feeders(),
+                      [&](std::uint32_t feeder) { return feeder == target.feeder(); });
+  }
+}
+
+/// An accepted restore ends what was requested before it, and a refused one leaves it as it was.
+void apply_restore_answers(const std::vector<RequestAnswer>& answers, wire::SwitchingState& state) {
+  wire::SwitchingProgram& program = *state.mutable_manual_shed();
+  wire::ShedPlan& plan = *program.mutable_shed_plan();
+  for (const RequestAnswer& answer : answers) {
+    if (answer.result.is_accepted && answer.request_id > plan.last_request_id()) {
+      apply_event(ProgramEvent::stop, program, state, "restore");
+    } else if (answer.result.is_accepted && answer.program_id == plan.deferring_restore_id()) {
+      plan.clear_deferred_mw();
+    }
+  }
+  if (is_running(program) && std::ranges::count(state.requests(), plan.deferring_restore_id(),
+                                                &wire::RestoreRequest::program_id) == 0) {
+    program.set_requested_mw(program.requested_mw() + plan.deferred_mw());
+    plan.clear_deferred_mw();
+  }
+  // The answer can wait indefinitely for an unreachable substation.
+  if (!is_running(state.restore())) {
+    apply_event(ProgramEvent::resume, program, state);
+  }
 }
 
 /// Returns the longest prefix of `feeders` that the swing equation keeps inside the steady band. A
@@ -136,37 +194,25 @@ double sum_connected_load_mw(const std::vector<FeederId>& feeders,
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
                                   wire::SwitchingState& state) {
-  // This command countermands a pending restore, whose outcome decides on the previous shed.
-  const bool is_replaced = state.manual_shed().awaits_restore() && is_running(state.restore());
-  wire::SwitchingProgram program = is_running(state.manual_shed()) && !is_replaced
-                                       ? state.manual_shed()
-                                       : make_program(operator_name, context.now);
-  if (is_replaced && is_running(state.manual_shed())) {
-    program.set_suspended_mw(get_unordered_mw(state.manual_shed()));
-    program.set_suspended_ns(state.restore().started_ns());
-  }
-  const std::vector<FeederId> candidates = list_candidates(program, context);
-  const double available_mw = sum_connected_load_mw(candidates, context) -
-                              get_remaining_mw(program) - program.suspended_mw();
-  if (command.mw > available_mw && (candidates.empty() || !is_trip_test(context))) {
+  wire::SwitchingProgram program = select_program(operator_name, context, state);
+  const ShedProgress progress = get_progress(program, context, state);
+  const double available_mw = sum_connected_load_mw(progress.candidates, context) -
+                              progress.remaining_mw - program.shed_plan().deferred_mw();
+  if (command.mw > available_mw && (progress.candidates.empty() || !is_trip_test(context))) {
     return make_refusal(
         "insufficient_load",
         fmt::format("The amount of {:g} MW exceeds the {:.1f} MW that can be shed now.", command.mw,
                     available_mw));
   }
   program.set_requested_mw(program.requested_mw() + command.mw);
-  program.set_awaits_restore(false);
-  program.set_last_requested_ns(to_nanoseconds(context.now));
-  // The interval between steps also applies after the previous shed, whose last step may be
-  // running.
-  if (!program.has_step()) {
-    program.set_last_step_ns(
-        std::max(state.manual_shed().last_step_ns(), state.manual_shed().step().expiry_ns()));
-  }
+  state.set_last_request_id(state.last_request_id() + 1);
+  program.mutable_shed_plan()->set_last_request_id(state.last_request_id());
+  extend_deadline(context.now, program);
+  apply_event(
+      program.status() == wire::PROGRAM_STARTING ? ProgramEvent::accept : ProgramEvent::resume,
+      program, state);
   *state.mutable_manual_shed() = std::move(program);
-  if (is_running(state.restore())) {
-    end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, "manual_shed");
-  }
+  end_restore(ProgramEvent::stop, "manual_shed", context, state);
   return make_acceptance(fmt::format("Shedding {:g} MW in rank order.", command.mw));
 }
 
@@ -175,8 +221,8 @@ SwitchingResult preview_manual_shed(const ManualShedCommand& command,
   SwitchingResult result = start_manual_shed(command, {}, context, state);
   if (result.is_accepted) {
     wire::SwitchingProgram& program = *state.mutable_manual_shed();
-    program.set_requested_mw(program.requested_mw() + program.suspended_mw());
-    result.feeders = list_remaining_feeders(program, context);
+    program.set_requested_mw(program.requested_mw() + program.shed_plan().deferred_mw());
+    result.feeders = get_progress(program, context, state).feeders;
   }
   return result;
 }
@@ -204,54 +250,41 @@ std::optional<SwitchingResult> find_preview_refusal(const ManualShedCommand& com
           added_feeders.size()));
 }
 
-bool may_continue_shed_step(const SwitchingContext& context, const wire::SwitchingState& state) {
-  return !is_manual_shed_suspended(context) &&
-         std::ranges::none_of(state.manual_shed().step().targets(), [&](const auto& target) {
-           return context.feeders[target.feeder()].is_blocked;
-         });
-}
-
-bool record_openings(const SwitchingContext& context, wire::SwitchingState& state) {
-  wire::SwitchingProgram& program = *state.mutable_manual_shed();
-  const auto targets = std::exchange(*program.mutable_pending(), {});
-  for (const wire::SwitchTarget& target : targets) {
-    const FeederId feeder{target.feeder()};
-    const wire::OpeningCause cause = context[feeder].cause;
-    if (!has_obeyed(target, BreakerOperation::open, context)) {
-      if (context[feeder].read_time < find_order_deadline(state, feeder)) {
-        *program.add_pending() = target;
-      }
-    } else if (cause != wire::CAUSE_ADAPTIVE && cause != wire::CAUSE_FALLBACK) {
-      count_operation(target, program);  // Otherwise its load belongs to the automatic cut.
-      auto& failed = *program.mutable_failed_feeders();
-      failed.erase(std::remove(failed.begin(), failed.end(), target.feeder()), failed.end());
+void advance_manual_shed(const std::vector<wire::BreakerOrder>& obeyed_orders,
+                         const std::vector<RequestAnswer>& answers, const SwitchingContext& context,
+                         wire::SwitchingState& state) {
+  for (const wire::BreakerOrder& order : obeyed_orders) {
+    if (!order.is_close() && order.program_id() == state.manual_shed().id()) {
+      record_opening(order.target(), context, *state.mutable_manual_shed());
     }
   }
-  return program.pending_size() != targets.size();
+  if (is_running(state.manual_shed())) {
+    apply_restore_answers(answers, state);
+  }
+  if (has_timed_out(state.manual_shed(), context.now)) {
+    apply_event(ProgramEvent::stop, *state.mutable_manual_shed(), state, "timeout");
+  }
 }
 
 std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context,
                                                  const wire::SwitchingState& state) {
-  if (is_manual_shed_suspended(context)) {
+  if (is_incident_in_progress(context)) {
     return ProgramWait{"incident", "Waiting for automatic shedding to end."};
   }
   const wire::SwitchingProgram& program = state.manual_shed();
-  if (program.awaits_restore() && (is_running(state.restore()) || state.restore().has_step())) {
+  const ShedProgress progress = get_progress(program, context, state);
+  const std::vector<FeederId>& feeders = progress.feeders;
+  if (program.status() == wire::PROGRAM_SUSPENDED ||
+      (feeders.empty() && program.shed_plan().deferred_mw() > 0)) {
     return ProgramWait{"restore", "Waiting for the outcome of a restore."};
   }
   if (!context.steady_since) {
     return ProgramWait{"no_frequency", "Waiting for a frequency measurement."};
   }
-  const std::vector<FeederId> feeders = list_remaining_feeders(program, context);
-  if (feeders.empty() && program.suspended_mw() > 0) {
-    return ProgramWait{"restore", "Waiting for the outcome of a restore."};
-  }
-  if (feeders.empty() && !program.pending().empty()) {
+  if (feeders.empty() && progress.has_unread_order) {
     return ProgramWait{"breaker_readings", "Waiting for a reading of each ordered breaker."};
   }
-  if (get_remaining_mw(program) > 0 && list_candidates(program, context).empty() &&
-      std::ranges::any_of(context.ranking,
-                          [&](FeederId id) { return is_eligible(id, program, context); })) {
+  if (progress.remaining_mw > 0 && progress.candidates.empty() && progress.has_unreachable_feeder) {
     return ProgramWait{"feeders_unavailable",
                        "Waiting for the remaining feeders' relays to return."};
   }
@@ -261,28 +294,26 @@ std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context
                                    "frequency from {:.3f} to over {:g} Hz.",
                                    context.frequency_hz, context.options.steady_maximum_hz)};
   }
-  if (!feeders.empty() && context.now < to_grid_time(program.last_step_ns()) + step_interval) {
+  if (!feeders.empty() && context.now < to_grid_time(state.last_step_ns()) + step_interval) {
     return ProgramWait{"step_interval", "Waiting to measure the effect of the last step."};
   }
   return std::nullopt;
 }
 
-bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state) {
-  if (find_manual_shed_wait(context, state)) {
-    return false;
+void plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (!is_running(state.manual_shed()) || has_step(state) ||
+      find_manual_shed_wait(context, state)) {
+    return;
   }
   wire::SwitchingProgram& program = *state.mutable_manual_shed();
-  if (list_candidates(program, context).empty() && program.requested_mw() > program.switched_mw()) {
-    end_program(program, wire::PROGRAM_STOPPED, "insufficient_load");
-    return true;
+  const ShedProgress progress = get_progress(program, context, state);
+  if (progress.candidates.empty() && program.requested_mw() > program.switched_mw()) {
+    apply_event(ProgramEvent::stop, program, state, "insufficient_load");
+  } else if (progress.feeders.empty()) {
+    apply_event(ProgramEvent::complete, program, state);
+  } else {
+    start_opening_step(program.id(), select_step(progress.feeders, context), context, state);
   }
-  const std::vector<FeederId> feeders = list_remaining_feeders(program, context);
-  if (feeders.empty()) {
-    end_program(program, wire::PROGRAM_COMPLETED);
-    return true;
-  }
-  start_step(program, select_step(feeders, context), context);
-  return true;
 }
 
 }  // namespace zomara

@@ -2,7 +2,8 @@
 
 #include <string>
 
-#include "coordinator/switching/switching.hpp"
+#include "coordinator/switching/command.hpp"
+#include "coordinator/switching/restore_request.hpp"
 
 namespace zomara {
 
@@ -24,19 +25,17 @@ std::optional<SwitchingResult> find_preview_refusal(const ManualShedCommand& com
                                                     const SwitchingContext& context,
                                                     const wire::SwitchingState& state);
 
-/// False within `incident_hold_time` of an automatic opening, or if a feeder of the shed's step has
-/// been blocked since the step began.
-bool may_continue_shed_step(const SwitchingContext& context, const wire::SwitchingState& state);
-
-/// Counts the openings of ended steps, including those that were read late. Returns true if `state`
-/// changed.
-bool record_openings(const SwitchingContext& context, wire::SwitchingState& state);
+/// Counts the openings of `obeyed_orders`, and ends or resumes the shed by the `answers` to restore
+/// requests.
+void advance_manual_shed(const std::vector<wire::BreakerOrder>& obeyed_orders,
+                         const std::vector<RequestAnswer>& answers, const SwitchingContext& context,
+                         wire::SwitchingState& state);
 
 /// Returns what keeps the running shed from its next step.
 std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context,
                                                  const wire::SwitchingState& state);
 
-/// Starts the running shed's next step, or ends the shed. Returns true if `state` changed.
-bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state);
+/// Starts the running shed's next step if it is due, or ends the shed.
+void plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state);
 
 }  // namespace zomara

@@ -1,59 +1,50 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "coordinator/switching/switching.hpp"
+#include "coordinator/switching/context.hpp"
+#include "coordinator/switching/switching.pb.h"
 
-// The step mechanics that restore and manual shed share.
+// The life cycle that every program shares.
 
 namespace zomara {
 
-SwitchingResult make_acceptance(std::string message);
-SwitchingResult make_refusal(std::string_view reason, std::string message,
-                             std::vector<FeederId> feeders = {});
+/// After this long without a step, continuing would surprise the operator.
+inline constexpr Duration program_idle_timeout = 60s;
 
-/// Joins `items` for a message. A whole substation's feeders always fit.
-std::string join_items(std::vector<std::string> items);
+enum class ProgramEvent : std::uint8_t { accept, suspend, resume, complete, stop, abort };
 
+/// True until the program has ended.
 inline bool is_running(const wire::SwitchingProgram& program) {
-  return program.status() == wire::PROGRAM_RUNNING;
+  return program.status() == wire::PROGRAM_STARTING || program.status() == wire::PROGRAM_RUNNING ||
+         program.status() == wire::PROGRAM_SUSPENDED;
 }
 
-wire::SwitchingProgram make_program(const std::string& operator_name, GridTime now);
+/// Returns a starting program for the request that follows `state.last_request_id()`.
+wire::SwitchingProgram make_program(const std::string& operator_name, GridTime now,
+                                    const wire::SwitchingState& state);
 
-/// A step in flight stays until `resolve_step` has counted it, but produces no more orders. Returns
-/// true if `program` changed.
-bool cancel_step(wire::SwitchingProgram& program);
+/// Returns null if the program has been replaced.
+wire::SwitchingProgram* find_program(wire::SwitchingState& state, std::uint64_t id);
 
-/// Also cancels its step.
-void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
-                 std::string_view reason = {});
+/// The only function that changes a program's status. A program that is suspended or ends withdraws
+/// its orders. Returns false, and changes nothing, if `event` does not apply in the present status.
+bool apply_event(ProgramEvent event, wire::SwitchingProgram& program, wire::SwitchingState& state,
+                 std::string_view stop_reason = {});
 
-/// True if no step has ended for so long that continuing would surprise the operator.
-bool has_timed_out(const wire::SwitchingProgram& program, BreakerOperation operation, GridTime now);
+void withdraw_orders(const wire::SwitchingProgram& program, wire::SwitchingState& state);
 
-bool has_obeyed(const wire::SwitchTarget& target, BreakerOperation operation,
-                const SwitchingContext& context);
+void extend_deadline(GridTime now, wire::SwitchingProgram& program);
+
+inline bool has_timed_out(const wire::SwitchingProgram& program, GridTime now) {
+  return is_running(program) && now > to_grid_time(program.deadline_ns());
+}
 
 /// True if the breaker of `feeder` ignored an order of `program` although its relay was reachable.
 bool has_failed(const wire::SwitchingProgram& program, FeederId feeder);
 
-wire::SwitchTarget make_target(FeederId feeder, const SwitchingContext& context);
-
 void count_operation(const wire::SwitchTarget& target, wire::SwitchingProgram& program);
-
-void start_step(wire::SwitchingProgram& program, const std::vector<FeederId>& feeders,
-                const SwitchingContext& context);
-
-/// Ends the step if every breaker has obeyed; at its expiry, retries or ends it. Returns true if
-/// `program` changed.
-bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
-                  const SwitchingContext& context);
-
-/// Appends an order for each breaker of the running step that has not obeyed yet.
-void append_step_orders(const wire::SwitchingProgram& program, BreakerOperation operation,
-                        const SwitchingContext& context, std::vector<wire::SwitchOrder>& orders);
 
 }  // namespace zomara

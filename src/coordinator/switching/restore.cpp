@@ -1,101 +1,261 @@
 #include "coordinator/switching/restore.hpp"
 
 #include <algorithm>
+#include <map>
+#include <set>
+
+#include <fmt/core.h>
 
 #include "coordinator/switching/annotations.hpp"
-#include "coordinator/switching/program.hpp"
+#include "coordinator/switching/attribution.hpp"
+#include "coordinator/switching/executor.hpp"
+#include "coordinator/switching/order.hpp"
+#include "coordinator/switching/repeated_field.hpp"
+#include "coordinator/switching/restore_refusal.hpp"
+#include "coordinator/switching/restore_request.hpp"
+#include "coordinator/switching/restore_steps.hpp"
 
 namespace zomara {
+namespace {
 
-RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
-                                const wire::SwitchingState& state) {
-  const SwitchingFeeder& feeder = context[id];
-  if (find_tag(state, id) != nullptr) {
-    return RestoreExclusion::tagged;
-  }
-  if (feeder.cause == wire::CAUSE_EXTERNAL) {
-    return RestoreExclusion::opened_externally;
-  }
-  if (!(*context.grid)[id].is_sheddable) {
-    return RestoreExclusion::unsheddable;
-  }
-  if (feeder.is_shadowed) {
-    return RestoreExclusion::shadowed;
-  }
-  if (!feeder.is_known || !feeder.is_relay_reachable) {
-    return RestoreExclusion::relay_unreachable;
-  }
-  if (feeder.cause == wire::CAUSE_UNKNOWN) {
-    return RestoreExclusion::cause_unknown;
-  }
-  return feeder.is_unobserved ? RestoreExclusion::unobserved : RestoreExclusion::none;
-}
+/// For how long after its last closing a restore retries unreachable relays and stuck breakers.
+constexpr Duration retry_duration = 20s;
 
-bool may_order_closing(FeederId id, const wire::SwitchingProgram& program,
-                       const SwitchingContext& context, const wire::SwitchingState& state) {
-  // A reachable relay that has ignored such an order has no record of the opening.
-  const bool may_have_record = context[id].is_presumed_shed && !has_failed(program, id);
-  const bool may_be_shed =
-      !context[id].is_unobserved && (context[id].cause != wire::CAUSE_UNKNOWN || may_have_record);
-  return !is_closing_forbidden(find_exclusion(id, context, state)) &&
-         (may_be_shed || program.has_named_feeders());
-}
-
-std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
-                                          const wire::SwitchingState& state) {
-  std::vector<OpenFeeder> feeders;
-  for (auto feeder = context.ranking.rbegin(); feeder != context.ranking.rend(); ++feeder) {
-    if (context[*feeder].breaker.is_open) {
-      feeders.push_back({*feeder, find_exclusion(*feeder, context, state)});
+/// Fixes the openings that `command` may undo. An unreachable relay's opening is among them, in
+/// case the relay returns while the restore runs. So is an ordered opening whose report may be in
+/// transit.
+wire::SwitchingProgram make_restore(const RestoreCommand& command, const CommandOrigin& origin,
+                                    const SwitchingContext& context,
+                                    const wire::SwitchingState& state) {
+  wire::SwitchingProgram program = make_program(origin.operator_name, context.now, state);
+  if (command.mw) {
+    program.set_requested_mw(*command.mw);
+  }
+  wire::RestorePlan& plan = *program.mutable_restore_plan();
+  plan.set_issued_ns(to_nanoseconds(origin.issue_time));
+  plan.set_steady_until_ns(program.started_ns());
+  plan.set_has_named_feeders(!command.feeders.empty());
+  const std::set<FeederId> named(command.feeders.begin(), command.feeders.end());
+  const auto add_if_requested = [&](const wire::SwitchTarget& target) {
+    if (named.empty() || named.contains(FeederId{target.feeder()})) {
+      wire::ScopeEntry& entry = *plan.add_scope();
+      *entry.mutable_target() = target;
+      entry.set_request_id(program.id());
+    }
+  };
+  for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
+    if (!is_closing_forbidden(exclusion)) {
+      add_if_requested(make_target(feeder, context));
     }
   }
-  std::stable_partition(feeders.begin(), feeders.end(),
-                        [&](const OpenFeeder& open) { return context[open.feeder].is_blocked; });
-  return feeders;
-}
-
-std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
-                                                const wire::SwitchingState& state,
-                                                double next_load_mw) {
-  return {check_frequency_steady(context), check_log_complete(context, state),
-          check_telemetry_fresh(context), check_headroom(context, state, next_load_mw),
-          check_tags_intact(context)};
-}
-
-bool is_still_open(const wire::SwitchTarget& target, const SwitchingContext& context) {
-  return context.feeders[target.feeder()].breaker == BreakerState{target.operation_count(), true};
-}
-
-OutstandingFeeders list_outstanding_feeders(const wire::SwitchingProgram& program,
-                                            const SwitchingContext& context,
-                                            const wire::SwitchingState& state) {
-  std::vector<bool> is_pending(context.feeders.size());
-  for (const wire::SwitchTarget& target : program.pending()) {
-    // An opening's time is final only once it is logged.
-    const SwitchingFeeder& feeder = context.feeders[target.feeder()];
-    is_pending[target.feeder()] =
-        is_still_open(target, context) &&
-        (!feeder.is_logged || feeder.opening_time <= to_grid_time(program.issued_ns()));
-  }
-  OutstandingFeeders feeders;
-  for (const auto& [id, exclusion] : list_open_feeders(context, state)) {
-    const bool is_reachable = exclusion != RestoreExclusion::relay_unreachable;
-    const bool may_close = may_order_closing(id, program, context, state);
-    // The record with the cause may be in transit, or on the disk of an unreachable relay.
-    const bool may_learn_cause = !is_reachable || !context[id].is_logged;
-    if (!is_pending[to_index(id)] || is_closing_forbidden(exclusion) ||
-        !(may_close || may_learn_cause)) {
-      continue;
-    }
-    feeders.all.push_back(id);
-    if (may_close && context[id].is_known) {
-      const bool is_permitted = exclusion == RestoreExclusion::none || program.has_named_feeders();
-      (is_reachable && is_permitted && !has_failed(program, id) ? feeders.available
-                                                                : feeders.retryable)
-          .push_back(id);
+  for (const wire::SwitchTarget& target : list_unseen_openings(context, state)) {
+    if (find_tag(state, FeederId{target.feeder()}) == nullptr) {
+      add_if_requested(target);
     }
   }
-  return feeders;
+  return program;
+}
+
+/// Adds the openings of `program` to the running restore, if both come from the same command.
+SwitchingResult join_restore(const wire::SwitchingProgram& program, GridTime issue_time,
+                             const SwitchingContext& context, wire::SwitchingState& state) {
+  const wire::SwitchingProgram& current = state.restore();
+  const bool is_named = program.restore_plan().has_named_feeders();
+  if (current.requested_mw() != program.requested_mw() ||
+      current.restore_plan().has_named_feeders() != is_named ||
+      (is_named && list_outstanding_feeders(current, context, state).all !=
+                       list_outstanding_feeders(program, context, state).all)) {
+    return make_refusal("restore_in_progress", "A different restore has not ended.");
+  }
+  std::set<std::pair<std::uint32_t, std::uint32_t>> openings;
+  for (const wire::ScopeEntry& entry : current.restore_plan().scope()) {
+    openings.emplace(entry.target().feeder(), entry.target().operation_count());
+  }
+  for (const wire::ScopeEntry& entry : program.restore_plan().scope()) {
+    if (openings.emplace(entry.target().feeder(), entry.target().operation_count()).second) {
+      *state.mutable_restore()->mutable_restore_plan()->add_scope() = entry;
+    }
+  }
+  return add_request(issue_time, context.now, state);
+}
+
+/// Compares with the start of `program`, not with the hold time, so that an incident also stops a
+/// restore if no leader could commit the stop until long afterward.
+bool has_stayed_steady(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  const GridTime start = to_grid_time(program.started_ns());
+  // A trip refuses no restore that meets its interlocks, but ends one that has closed a breaker.
+  const bool has_unit_tripped = program.switched_count() > 0 && context.last_unit_trip > start;
+  return get_steady_duration(context) > 0s && context.last_automatic_opening < start &&
+         !has_unit_tripped &&
+         context.steady_since < to_grid_time(program.restore_plan().steady_until_ns());
+}
+
+void record_pickup(double pickup_mw, const SwitchingContext& context, wire::SwitchingState& state) {
+  auto& pickups = *state.mutable_recent_pickups();
+  while (!pickups.empty() && is_in_telemetry(pickups[0], context)) {
+    pickups.erase(pickups.begin());
+  }
+  wire::RecentPickup& pickup = *pickups.Add();
+  pickup.set_time_ns(to_nanoseconds(context.now));
+  pickup.set_pickup_mw(pickup_mw);
+}
+
+/// Lets the restore try its failed breakers again in their order, if the closing of `feeder`
+/// suggests that they would now obey.
+void reset_failures(FeederId feeder, const SwitchingContext& context,
+                    wire::SwitchingProgram& program) {
+  if (has_failed(program, feeder)) {
+    program.clear_failed_feeders();  // The others may have recovered with it.
+  } else if (program.switched_count() == 0) {
+    // Each has had only one attempt. A relay that received it reports its breaker as stuck.
+    erase_elements_if(*program.mutable_failed_feeders(),
+                      [&](std::uint32_t index) { return !context.feeders[index].is_stuck; });
+  }
+}
+
+/// Counts each closing once, against the headroom and the restore's amount. That includes an order
+/// of a replaced restore, and an opening of the scope that something else has undone.
+void record_closings(const std::vector<wire::BreakerOrder>& obeyed_orders,
+                     const SwitchingContext& context, wire::SwitchingState& state) {
+  struct Closing {
+    wire::SwitchTarget target;
+    bool is_in_restore = false;
+  };
+  std::map<std::uint32_t, Closing> closings;
+  for (const wire::BreakerOrder& order : obeyed_orders) {
+    if (order.is_close()) {
+      closings[order.target().feeder()] = {order.target(),
+                                           order.program_id() == state.restore().id()};
+      for (const std::uint64_t id : order.request_ids()) {
+        fulfil_request(id, state);
+      }
+    }
+  }
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  erase_elements_if(*program.mutable_restore_plan()->mutable_scope(),
+                    [&](const wire::ScopeEntry& entry) {
+                      const wire::SwitchTarget& target = entry.target();
+                      const auto ordered = closings.find(target.feeder());
+                      if (!has_closed(target, context) &&
+                          (ordered == closings.end() ||
+                           ordered->second.target.operation_count() != target.operation_count())) {
+                        return false;
+                      }
+                      closings[target.feeder()] = {target, true};
+                      return true;
+                    });
+  double pickup_mw = 0;
+  for (const auto& [feeder, closing] : closings) {
+    pickup_mw += get_pickup_mw(closing.target.load_mw());
+    if (closing.is_in_restore) {
+      reset_failures(FeederId{feeder}, context, program);
+      count_operation(closing.target, program);
+      // No closing of the scope precedes the first request, so each one fulfils it.
+      fulfil_request(program.id(), state);
+    }
+  }
+  if (!closings.empty()) {
+    state.set_last_closing_ns(to_nanoseconds(context.now));
+    record_pickup(pickup_mw, context, state);
+  }
+}
+
+/// Returns why the running restore must stop, or an empty string.
+std::string_view find_stop_reason(const SwitchingContext& context,
+                                  const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  if (context.steady_since && !has_stayed_steady(program, context)) {
+    return check_frequency_steady(context).refusal_reason;
+  }
+  if (list_waiting_requests(state).empty() &&
+      context.now - to_grid_time(state.last_closing_ns()) >= retry_duration) {
+    const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+    if (feeders.available.empty()) {
+      return "feeders_unavailable";
+    }
+  }
+  return has_timed_out(program, context.now) ? "timeout" : "";
+}
+
+}  // namespace
+
+SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin& origin,
+                              const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram program = make_restore(command, origin, context, state);
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  const double next_load_mw =
+      feeders.available.empty() ? 0 : context[feeders.available.front()].load_mw;
+  if (auto refusal = find_interlock_refusal(next_load_mw, context, state)) {
+    return *refusal;
+  }
+  if (auto refusal = find_exclusion_refusal(command.feeders, context, state)) {
+    return *refusal;
+  }
+  if (is_running(state.restore()) && !has_spent_amount(state.restore(), context, state)) {
+    return join_restore(program, origin.issue_time, context, state);
+  }
+  const auto is_seen = [&](const auto& entry) { return is_still_open(entry.target(), context); };
+  if (feeders.all.empty() && std::ranges::all_of(program.restore_plan().scope(), is_seen)) {
+    return refuse_empty_restore(program, context, state);
+  }
+  if (command.mw && next_load_mw > *command.mw) {
+    return make_refusal(
+        "mw_too_small",
+        fmt::format("The next feeder carries {:.2f} MW, more than the maximum of {:g} MW.",
+                    next_load_mw, *command.mw),
+        {feeders.available.front()});
+  }
+  if (is_running(state.manual_shed())) {
+    apply_event(ProgramEvent::suspend, *state.mutable_manual_shed(), state);
+  }
+  end_restore(ProgramEvent::complete, {}, context, state);
+  record_log_confirmation(context, state);
+  program.mutable_restore_plan()->clear_issued_ns();  // The request has it until it is accepted.
+  *state.mutable_restore() = std::move(program);
+  return add_request(origin.issue_time, context.now, state);
+}
+
+void advance_restore(const std::vector<wire::BreakerOrder>& obeyed_orders,
+                     const SwitchingContext& context, wire::SwitchingState& state) {
+  if (!state.has_restore()) {
+    return;
+  }
+  record_closings(obeyed_orders, context, state);
+  if (!is_running(state.restore())) {
+    // Once every request is answered, a closing that it did not order is no longer its concern.
+    if (state.requests().empty()) {
+      state.mutable_restore()->mutable_restore_plan()->clear_scope();
+    }
+    return;
+  }
+  if (const std::string_view reason = find_stop_reason(context, state); !reason.empty()) {
+    end_restore(ProgramEvent::stop, reason, context, state);
+  }
+  expire_requests(context, state);
+}
+
+void plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (!is_running(state.restore()) || has_step(state) || find_restore_wait(context, state)) {
+    return;
+  }
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  wire::RestorePlan& plan = *program.mutable_restore_plan();
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  const ClosingStep step{
+      .program_id = program.id(),
+      .feeders = select_restore_step(feeders, context, state),
+      .request_ids = list_waiting_requests(state),
+      .named_time = plan.has_named_feeders() ? get_issue_time(program, state) : GridTime()};
+  if (step.feeders.empty()) {
+    return end_restore(ProgramEvent::complete, {}, context, state);
+  }
+  if (const std::optional<Interlock> failed = start_closing_step(step, context, state)) {
+    return end_restore(ProgramEvent::stop, failed->refusal_reason, context, state);
+  }
+  plan.set_retry_count(plan.retry_count() + (feeders.available.empty() ? step.feeders.size() : 0));
+  // A restarted leader then needs no older frequency.
+  plan.set_steady_until_ns(
+      std::max(plan.steady_until_ns(), to_nanoseconds(context.now - max_trace_delay)));
 }
 
 }  // namespace zomara

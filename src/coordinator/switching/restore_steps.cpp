@@ -8,9 +8,8 @@
 #include <fmt/core.h>
 
 #include "common/protocol/table_limits.hpp"
-#include "coordinator/switching/ordered_closings.hpp"
-#include "coordinator/switching/program.hpp"
-#include "coordinator/switching/restore.hpp"
+#include "coordinator/switching/interlocks.hpp"
+#include "coordinator/switching/order.hpp"
 
 namespace zomara {
 namespace {
@@ -27,21 +26,6 @@ constexpr Duration reclose_dead_time = 5s;
 /// Passing 46 stuck breakers in order takes longer than `restore_start_timeout`. After this time
 /// without a closing, a restore therefore leaves the order until one breaker closes.
 constexpr Duration ordered_start_timeout = 4s;
-
-/// For how long after its last closing a restore retries unreachable relays and stuck breakers.
-constexpr Duration retry_duration = 20s;
-
-std::optional<Interlock> find_failed_interlock(const SwitchingContext& context,
-                                               const wire::SwitchingState& state,
-                                               const std::vector<FeederId>& candidates) {
-  const double next_load_mw = candidates.empty() ? 0 : context[candidates.front()].load_mw;
-  for (Interlock& interlock : check_restore_interlocks(context, state, next_load_mw)) {
-    if (!interlock.is_satisfied) {
-      return std::move(interlock);
-    }
-  }
-  return std::nullopt;
-}
 
 /// Returns, by feeder, the distance in ranks to the nearest feeder that has failed.
 std::vector<std::size_t> compute_failure_distances(const wire::SwitchingProgram& program,
@@ -76,7 +60,7 @@ std::vector<FeederId> order_candidates(OutstandingFeeders feeders,
                                        const wire::SwitchingProgram& program,
                                        const SwitchingContext& context) {
   if (feeders.available.empty()) {
-    return order_retries(std::move(feeders.retryable), program.retry_count());
+    return order_retries(std::move(feeders.retryable), program.restore_plan().retry_count());
   }
   if (program.switched_count() == 0 &&
       context.now > to_grid_time(program.started_ns()) + ordered_start_timeout) {
@@ -112,19 +96,19 @@ std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
 
 /// A step follows `step_interval` and `reclose_dead_time`, once frequency is in the inner half of
 /// the band, which leaves room for its dip. The first step needs no such margin.
-std::optional<ProgramWait> find_settling_wait(const wire::SwitchingProgram& program,
-                                              const SwitchingContext& context) {
+std::optional<ProgramWait> find_settling_wait(const SwitchingContext& context,
+                                              const wire::SwitchingState& state) {
   const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
   if (context.now < context.last_incident.value_or(GridTime()) + reclose_dead_time) {
     return ProgramWait{"dead_time", fmt::format("Waiting until {} s after the last opening.",
                                                 reclose_dead_time / 1s)};
   }
-  if (program.switched_count() > 0 && context.frequency_hz < minimum_hz) {
+  if (state.restore().switched_count() > 0 && context.frequency_hz < minimum_hz) {
     return ProgramWait{"frequency",
                        fmt::format("Waiting for frequency to rise from {:.3f} to {:g} Hz.",
                                    context.frequency_hz, minimum_hz)};
   }
-  if (context.now < to_grid_time(program.last_switched_ns()) + step_interval) {
+  if (context.now < to_grid_time(state.last_closing_ns()) + step_interval) {
     return ProgramWait{"step_interval",
                        fmt::format("Waiting {} s between steps.", step_interval / 1s)};
   }
@@ -141,15 +125,14 @@ bool has_reread_breakers(const wire::SwitchingProgram& program, const SwitchingC
 /// A cut-off relay's threshold omits the load restored since its table, so it would open out of
 /// order at the next loss. The step that answers a request does not wait, and no step waits for
 /// longer than one table lasts.
-std::optional<ProgramWait> find_old_table_wait(const wire::SwitchingProgram& program,
-                                               const SwitchingContext& context) {
-  const Duration remaining = to_grid_time(program.last_switched_ns()) + table_max_age - context.now;
+std::optional<ProgramWait> find_old_table_wait(const SwitchingContext& context,
+                                               const wire::SwitchingState& state) {
+  const Duration remaining = to_grid_time(state.last_closing_ns()) + table_max_age - context.now;
   std::vector<FeederId> feeders;
   std::ranges::copy_if(context.ranking, std::back_inserter(feeders), [&](FeederId feeder) {
     return context[feeder].may_hold_old_table && !context[feeder].breaker.is_open;
   });
-  if (feeders.empty() || remaining <= 0s ||
-      !has_closed_since(program, to_grid_time(program.last_requested_ns()))) {
+  if (feeders.empty() || remaining <= 0s || !list_waiting_requests(state).empty()) {
     return std::nullopt;
   }
   return ProgramWait{"old_tables",
@@ -163,8 +146,8 @@ std::optional<ProgramWait> find_old_table_wait(const wire::SwitchingProgram& pro
 bool has_headroom_beside(const std::vector<FeederId>& closing, const SwitchingContext& context,
                          const wire::SwitchingState& state) {
   double pickup_mw = max_restore_step_mw;
-  for (const wire::SwitchTarget& target : state.restore().pending()) {
-    pickup_mw = std::max(pickup_mw, get_pickup_mw(target.load_mw()));
+  for (const wire::ScopeEntry& entry : state.restore().restore_plan().scope()) {
+    pickup_mw = std::max(pickup_mw, get_pickup_mw(entry.target().load_mw()));
   }
   for (const FeederId feeder : closing) {
     pickup_mw += get_pickup_mw(context[feeder].load_mw);
@@ -172,110 +155,21 @@ bool has_headroom_beside(const std::vector<FeederId>& closing, const SwitchingCo
   return pickup_mw <= get_headroom_mw(context, state);
 }
 
-void record_pickup(double pickup_mw, const SwitchingContext& context, wire::SwitchingState& state) {
-  auto& pickups = *state.mutable_recent_pickups();
-  while (!pickups.empty() && is_in_telemetry(pickups[0], context)) {
-    pickups.erase(pickups.begin());
-  }
-  wire::RecentPickup& pickup = *pickups.Add();
-  pickup.set_time_ns(to_nanoseconds(context.now));
-  pickup.set_pickup_mw(pickup_mw);
-}
-
-/// Returns why the restore must stop for lack of progress, or an empty string.
-std::string_view find_stop_reason(const SwitchingContext& context,
-                                  const wire::SwitchingState& state) {
-  const wire::SwitchingProgram& program = state.restore();
-  if (context.now - to_grid_time(program.last_requested_ns()) < restore_start_timeout) {
-    return {};
-  }
-  if (has_closed_since(program, to_grid_time(program.last_requested_ns()))) {
-    const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
-    const bool has_retried =
-        context.now - to_grid_time(program.last_switched_ns()) >= retry_duration;
-    return has_retried && feeders.available.empty() ? "feeders_unavailable" : "";
-  }
-  return find_start_failure(context, state);
-}
-
 }  // namespace
-
-std::string_view find_start_failure(const SwitchingContext& context,
-                                    const wire::SwitchingState& state) {
-  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
-    return failed->refusal_reason;
-  }
-  const wire::SwitchingProgram& program = state.restore();
-  const bool were_unavailable = program.retry_count() > 0 || !program.failed_feeders().empty();
-  return were_unavailable || list_outstanding_feeders(program, context, state).available.empty()
-             ? "feeders_unavailable"
-             : "timeout";
-}
-
-bool record_closings(const SwitchingContext& context, wire::SwitchingState& state) {
-  wire::SwitchingProgram& program = *state.mutable_restore();
-  auto& pending = *program.mutable_pending();
-  const auto closed = std::stable_partition(
-      pending.begin(), pending.end(),
-      [&](const auto& target) { return !is_found_closed(target, context, state); });
-  if (closed == pending.end()) {
-    return false;
-  }
-  double pickup_mw = 0;
-  for (auto target = closed; target != pending.end(); ++target) {
-    pickup_mw += get_pickup_mw(target->load_mw());
-    if (std::ranges::count(program.step().targets(), target->feeder(),
-                           &wire::SwitchTarget::feeder) == 0) {
-      count_operation(*target, program);
-    } else {
-      program.set_last_ordered_ns(program.step().started_ns());
-    }
-    if (has_failed(program, FeederId{target->feeder()})) {
-      program.clear_failed_feeders();  // The others may have recovered with it.
-    }
-  }
-  pending.erase(closed, pending.end());
-  program.set_last_switched_ns(to_nanoseconds(context.now));
-  record_pickup(pickup_mw, context, state);
-  return true;
-}
-
-bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_time) {
-  // A closing that is seen after a request joined a running restore may still precede the request.
-  return to_grid_time(program.last_ordered_ns()) >= request_time ||
-         (to_grid_time(program.started_ns()) >= request_time &&
-          to_grid_time(program.last_switched_ns()) > request_time);
-}
-
-bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state) {
-  const std::string_view reason =
-      is_running(state.restore()) ? find_stop_reason(context, state) : "";
-  if (reason.empty()) {
-    return false;
-  }
-  wire::SwitchingProgram& program = *state.mutable_restore();
-  if (program.has_redundant_request() && reason != "feeders_unavailable") {
-    // Only that request has timed out. The accepted one keeps its longer timeout.
-    program.set_last_requested_ns(program.started_ns());
-  } else {
-    end_program(program, wire::PROGRAM_STOPPED, reason);
-  }
-  return true;
-}
 
 std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
                                              const wire::SwitchingState& state) {
   const wire::SwitchingProgram& program = state.restore();
   // Missing measurements only delay a step: a new leader may still be catching up.
-  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
+  if (const std::optional<Interlock> failed = find_failed_interlock(context, state)) {
     return ProgramWait{failed->refusal_reason, "Waiting for an interlock. " + failed->message,
                        failed->feeders};
   }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
-  if (auto wait = find_old_table_wait(program, context); wait && !feeders.all.empty()) {
+  if (auto wait = find_old_table_wait(context, state); wait && !feeders.all.empty()) {
     return wait;
   }
-  if (auto wait = find_settling_wait(program, context)) {
+  if (auto wait = find_settling_wait(context, state)) {
     return wait;
   }
   if (!has_reread_breakers(program, context)) {
@@ -302,28 +196,11 @@ std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
   return std::nullopt;
 }
 
-bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
-  if (find_restore_wait(context, state)) {
-    return false;
-  }
-  wire::SwitchingProgram& program = *state.mutable_restore();
-  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
-  const std::vector<FeederId> candidates = order_candidates(feeders, program, context);
-  const std::vector<FeederId> step = select_step(candidates, program, context, state);
-  if (step.empty()) {
-    end_program(program, wire::PROGRAM_COMPLETED);
-    return true;
-  }
-  if (feeders.available.empty()) {
-    program.set_retry_count(program.retry_count() + step.size());
-  }
-  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, step)) {
-    end_program(program, wire::PROGRAM_STOPPED, failed->refusal_reason);
-  } else {
-    record_log_confirmation(context, state);
-    start_step(program, step, context);
-  }
-  return true;
+std::vector<FeederId> select_restore_step(const OutstandingFeeders& feeders,
+                                          const SwitchingContext& context,
+                                          const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  return select_step(order_candidates(feeders, program, context), program, context, state);
 }
 
 }  // namespace zomara

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <array>
 #include <cmath>
 
@@ -462,18 +460,16 @@ TEST_F(Commands, ShedOvertakesABacklogOfSettingsButNoProtection) {
   EXPECT_EQ(results.size(), 18);
 }
 
-using KnownIssueCommands = Commands;
-
-TEST_F(KnownIssueCommands, ShedIsAnsweredWhileCommitsOutlastTheLease) {
+TEST_F(Commands, ShedIsAnsweredWhileCommitsOutlastTheLease) {
   store_latency = lease_duration + 100ms;
   run_for(5s);
   for (std::size_t attempt = 0; attempt < 80; ++attempt) {
     submit_command(attempt % nodes.size(), {"shed", "operator", ManualShedCommand{10}});
     run_for(100ms);
   }
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_GT(std::ranges::count(results, CommandStatus::accepted, &CommandResult::status), 0),
-      "");
+  EXPECT_GT(std::ranges::count(results, CommandStatus::accepted, &CommandResult::status), 0);
+  EXPECT_EQ(nodes[0].coordinator->get_switching_state().manual_shed().requested_mw(), 10);
+  EXPECT_FALSE(switch_orders.empty());
 }
 
 TEST_F(Commands, RefusalIsAuditedWithTheRequestedFeeders) {

@@ -5,7 +5,6 @@
 #include <functional>
 #include <numbers>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace zomara {
@@ -117,13 +116,17 @@ TEST(FallDetector, SeesASmallLossInADecayingOscillation) {
   }
 }
 
-TEST(KnownIssueFallDetector, SeesALossThatIsAsDeepAsTwoRecentSwings) {
-  const auto compute_offset_hz = [](double time_s) {
-    return 0.15 * (compute_loss_response(time_s - 20) + compute_loss_response(time_s - 25) +
-                   compute_loss_response(time_s - 35));
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(find_last_fall(40s, compute_offset_hz), start_time + 35s),
-                          "find_last_fall");
+TEST(FallDetector, SeesALossThatIsAsDeepAsTwoRecentSwings) {
+  for (int loss_s = 27; loss_s <= 50; ++loss_s) {
+    const auto compute_offset_hz = [&](double time_s) {
+      return 0.15 * (compute_loss_response(time_s - 20) + compute_loss_response(time_s - 25) +
+                     compute_loss_response(time_s - loss_s));
+    };
+    for (const Duration delay : {2s, 15s}) {
+      EXPECT_GT(find_last_fall(loss_s * 1s + delay, compute_offset_hz), start_time + loss_s * 1s)
+          << loss_s;
+    }
+  }
 }
 
 TEST(FallDetector, IgnoresThePhaseJumpOfAUnitsStartWhileFrequencySettles) {

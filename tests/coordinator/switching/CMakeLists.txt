@@ -1,1 +1,1 @@
-zomara_add_test(switching zomara::switching)
+zomara_add_test(switching zomara::switching nlohmann_json::nlohmann_json)

@@ -75,7 +75,7 @@ TEST_F(Attribution, KeepsNoOrderOnceTheCauseIsLogged) {
   apply_command(ManualShedCommand{4.5});
   advance_time(5s);
   ASSERT_EQ(switched_feeders.size(), 3);
-  EXPECT_TRUE(state.ordered_openings().empty());
+  EXPECT_TRUE(state.orders().empty());
 }
 
 TEST_F(Attribution, OpeningBelongsToACutOnlyBelowARankOfAnotherSubstation) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/switching/manual_shed.hpp"
 #include "coordinator/switching/switching_fixture.hpp"
 
@@ -100,8 +98,7 @@ TEST_F(CommandRace, NothingClosesAfterARepeatedRequestIsRefused) {
   const GridTime request_time = context.now;
   apply_command(RestoreCommand{});
   advance_time(16s);
-  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason,
-            "feeders_unavailable");
+  EXPECT_EQ(find_answer(request_time).value().reason, "feeders_unavailable");
   stuck_feeders.clear();
   advance_time(10s);
   EXPECT_TRUE(context.feeders[0].breaker.is_open);
@@ -114,7 +111,7 @@ TEST_F(CommandRace, CountermandedRestoreIsAcceptedOnlyWithACompleteLog) {
   apply_command(AbortCommand{});
   disconnect_substation(2);
   advance_time(2s);
-  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason, "log_incomplete");
+  EXPECT_EQ(find_answer(request_time).value().reason, "log_incomplete");
 }
 
 TEST(CountermandedRestore, EndsTheEarlierManualShedOnlyIfItIsAccepted) {
@@ -130,9 +127,7 @@ TEST(CountermandedRestore, EndsTheEarlierManualShedOnlyIfItIsAccepted) {
       fixture.disconnect_substation(0);
     }
     fixture.advance_time(2s);
-    ASSERT_EQ(
-        find_restore_outcome(request_time, fixture.context, fixture.state).value().is_accepted,
-        is_log_complete);
+    ASSERT_EQ(fixture.find_answer(request_time).value().is_accepted, is_log_complete);
     fixture.advance_time(10s);
     EXPECT_EQ(fixture.switched_feeders.size(), is_log_complete ? 2 : 4);
     EXPECT_EQ(fixture.state.manual_shed().status(), wire::PROGRAM_COMPLETED);
@@ -192,7 +187,7 @@ TEST_F(CommandRace, ManualShedResumesAfterARestoreThatClosedNothing) {
   advance_time(13s);
   EXPECT_THAT(switched_feeders, ElementsAre(6));
   advance_time(10s);
-  EXPECT_FALSE(find_restore_outcome(request_time, context, state).value().is_accepted);
+  EXPECT_FALSE(find_answer(request_time).value().is_accepted);
   EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8));
 }
 
@@ -247,7 +242,7 @@ TEST_F(CommandRace, RestoreOfAnAmountFollowsOneThatHasSpentItsAmount) {
   const GridTime request_time = context.now;
   apply_command(RestoreCommand{.mw = 3});
   advance_time(5s);
-  EXPECT_TRUE(find_restore_outcome(request_time, context, state).value().is_accepted);
+  EXPECT_TRUE(find_answer(request_time).value().is_accepted);
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2));
 }
 
@@ -259,8 +254,7 @@ TEST_F(CommandRace, RestoreThatJoinsTheLastStepOfAnAmountIsRefusedAsInProgress) 
   apply_command(RestoreCommand{.mw = 3});
   stuck_feeders.clear();
   advance_time(5s);
-  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason,
-            "restore_in_progress");
+  EXPECT_EQ(find_answer(request_time).value().reason, "restore_in_progress");
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4));
 }
 
@@ -270,12 +264,12 @@ TEST_F(CommandRace, UnansweredRestoreKeepsItsOutcomeWhenAnotherReplacesIt) {
   apply_command(RestoreCommand{.feeders = to_feeders({5})});
   while (!apply_command(RestoreCommand{.feeders = to_feeders({4})}).is_accepted) {
     advance_time(100ms);
-    ASSERT_FALSE(find_restore_outcome(first_time, context, state));
+    ASSERT_FALSE(find_answer(first_time));
   }
   const GridTime second_time = context.now;
   advance_time(5s);
-  EXPECT_EQ(find_restore_outcome(first_time, context, state).value().reason, "feeders_unavailable");
-  EXPECT_TRUE(find_restore_outcome(second_time, context, state).value().is_accepted);
+  EXPECT_EQ(find_answer(first_time).value().reason, "feeders_unavailable");
+  EXPECT_TRUE(find_answer(second_time).value().is_accepted);
 }
 
 TEST_F(CommandRace, JoiningRequestDoesNotExtendTheFirstRequestsTimeout) {
@@ -287,13 +281,12 @@ TEST_F(CommandRace, JoiningRequestDoesNotExtendTheFirstRequestsTimeout) {
   const GridTime second_time = context.now;
   ASSERT_TRUE(apply_command(RestoreCommand{}).is_pending);
   advance_time(4s);
-  EXPECT_EQ(find_restore_outcome(first_time, context, state).value_or(SwitchingResult()).reason,
-            "feeders_unavailable");
-  EXPECT_FALSE(find_restore_outcome(second_time, context, state));
-  EXPECT_TRUE(state.manual_shed().awaits_restore());
+  EXPECT_EQ(find_answer(first_time).value_or(SwitchingResult()).reason, "feeders_unavailable");
+  EXPECT_FALSE(find_answer(second_time));
+  EXPECT_EQ(state.manual_shed().status(), wire::PROGRAM_SUSPENDED);
   stuck_feeders.clear();
   advance_time(4s);
-  EXPECT_TRUE(find_restore_outcome(second_time, context, state).value().is_accepted);
+  EXPECT_TRUE(find_answer(second_time).value().is_accepted);
 }
 
 TEST_F(CommandRace, FallOfFrequencyNeedsAReadingOfUnreachableFeedersThatRankFirst) {
@@ -305,18 +298,58 @@ TEST_F(CommandRace, FallOfFrequencyNeedsAReadingOfUnreachableFeedersThatRankFirs
   EXPECT_TRUE(check_log_complete(context, state).is_satisfied);
   context.ranking = to_feeders({0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 6, 7});
   EXPECT_EQ(apply_command(RestoreCommand{}).reason, "log_incomplete");
-  state.mutable_restore()->set_last_switched_ns(to_nanoseconds(context.last_fall - 1s));
+  state.set_last_closing_ns(to_nanoseconds(context.last_fall - 1s));
   EXPECT_TRUE(check_log_complete(context, state).is_satisfied);
 }
 
-TEST(KnownIssueSwitching, RestoreFindsABreakerThatIsOperableOnlyBriefly) {
+TEST(StuckBreakers, RestoreFindsABreakerThatIsOperableOnlyBriefly) {
   SwitchingFixture fixture;
   fixture.stuck_feeders = {1, 2, 3, 4, 5};
   fixture.apply_command(RestoreCommand{});
   fixture.advance_time(2s);
   fixture.stuck_feeders.insert(0);
   fixture.advance_time(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fixture.switched_feeders, ElementsAre(0)), "");
+  EXPECT_THAT(fixture.switched_feeders, ElementsAre(0));
+}
+
+TEST_F(CommandRace, RestoreReturnsToTheOrderAfterItsFirstOrdersWereLost) {
+  stuck_feeders = {4, 5};
+  apply_command(RestoreCommand{});
+  advance_time(1s);
+  stuck_feeders.clear();
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(3, 2, 5, 4, 1, 0));
+}
+
+TEST_F(CommandRace, RefusedRequestThatAddedAnOpeningLeavesTheAcceptedRestoreRunning) {
+  apply_command(RestoreCommand{});
+  advance_time(500ms);
+  context.frequency_hz = 49.85;
+  log_opening(6, context.now, wire::CAUSE_OPERATOR);
+  const GridTime request_time = apply_command(RestoreCommand{}).request_time;
+  advance_time(15s);
+  EXPECT_EQ(find_answer(request_time).value().reason, "restore_in_progress");
+  context.frequency_hz = 50;
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2, 1, 0));
+}
+
+TEST_F(CommandRace, RequestsOfOneInstantGetTheirOwnAnswers) {
+  const GridTime first_time = apply_command(RestoreCommand{}).request_time;
+  apply_command(AbortCommand{});
+  const GridTime second_time = apply_command(RestoreCommand{}).request_time;
+  advance_time(2s);
+  EXPECT_THAT(find_answer(first_time).value().message, testing::StartsWith("A later command"));
+  EXPECT_THAT(find_answer(second_time).value().message, testing::StartsWith("Restore started"));
+}
+
+TEST_F(CommandRace, RefusalNamesEachExcludedFeeder) {
+  apply_command(TagCommand{to_feeders({0, 1, 2, 3, 4})});
+  context.feeders[5].cause = wire::CAUSE_EXTERNAL;
+  EXPECT_EQ(apply_command(RestoreCommand{.feeders = to_feeders({1})}).message,
+            "Nothing was closed: F1 is tagged.");
+  EXPECT_THAT(apply_command(RestoreCommand{}).message,
+              testing::HasSubstr("F5 was not opened by this system, F4 is tagged"));
 }
 
 }  // namespace

@@ -34,9 +34,7 @@ struct Restore : testing::Test, SwitchingFixture {
     }
   }
 
-  std::optional<SwitchingResult> find_outcome() const {
-    return find_restore_outcome(request_time, context, state);
-  }
+  std::optional<SwitchingResult> find_outcome() const { return find_answer(request_time); }
 
   GridTime request_time;
 };
@@ -365,8 +363,8 @@ TEST_F(Restore, RefusesMalformedCommands) {
 
 TEST_F(Restore, StoredStateWithAnUnknownVersionOrFeederIsAnError) {
   EXPECT_INPUT_ERROR(parse_switching_state("\xff", grid), "corrupt");
-  state.set_format_version(3);
-  EXPECT_INPUT_ERROR(parse_switching_state(state.SerializeAsString(), grid), "format version 3");
+  state.set_format_version(4);
+  EXPECT_INPUT_ERROR(parse_switching_state(state.SerializeAsString(), grid), "format version 4");
   state.add_tags()->set_feeder(12);
   EXPECT_INPUT_ERROR(parse_switching_state(serialize_switching_state(state), grid), "index 12");
 }

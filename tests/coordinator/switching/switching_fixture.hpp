@@ -1,12 +1,14 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include <gmock/gmock.h>
 
-#include "coordinator/switching/restore.hpp"
+#include "coordinator/switching/restore_scope.hpp"
+#include "coordinator/switching/switching.hpp"
 
 namespace zomara {
 
@@ -62,11 +64,18 @@ struct SwitchingFixture {
     for (const GridTime end = context.now + duration; context.now < end;) {
       context.now += 100ms;
       update_measurements();
-      if (auto next = state; is_switching_active(state) && advance_switching(context, next)) {
-        state = parse_switching_state(serialize_switching_state(next), grid);
+      if (is_switching_active(state)) {
+        std::ranges::move(advance_switching(context, state), std::back_inserter(answers));
+        state = parse_switching_state(serialize_switching_state(state), grid);
       }
       execute_orders();
     }
+  }
+
+  /// Returns the answer to the restore request at `request_time`, once it has one.
+  std::optional<SwitchingResult> find_answer(GridTime request_time) const {
+    const auto answer = std::ranges::find(answers, request_time, &SwitchingResult::request_time);
+    return answer == answers.end() ? std::nullopt : std::optional(*answer);
   }
 
   void log_opening(std::uint32_t index, GridTime time, wire::OpeningCause cause) {
@@ -92,6 +101,7 @@ struct SwitchingFixture {
   std::string operator_name = "ana";
   bool has_telemetry = true;
   std::set<std::uint32_t> stuck_feeders;
+  std::vector<SwitchingResult> answers;
   std::vector<std::uint32_t> switched_feeders;
   std::vector<std::vector<std::uint32_t>> steps;
 

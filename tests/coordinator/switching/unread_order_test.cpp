@@ -50,11 +50,11 @@ TEST_F(UnreadOrder, LeavesTheOutcomeOfItsRestoreUnknown) {
   order_closing();
   set_reachable(5, false);
   advance_time(30s);
-  EXPECT_FALSE(find_restore_outcome(request_time, context, state));
+  EXPECT_FALSE(find_answer(request_time));
   set_reachable(5, true);
   context.feeders[5].breaker.is_open = false;
   advance_time(100ms);
-  EXPECT_TRUE(find_restore_outcome(request_time, context, state).value().is_accepted);
+  EXPECT_TRUE(find_answer(request_time).value().is_accepted);
 }
 
 TEST_F(UnreadOrder, IsObeyedIfAFieldCheckFindsTheBreakerClosed) {
@@ -63,7 +63,7 @@ TEST_F(UnreadOrder, IsObeyedIfAFieldCheckFindsTheBreakerClosed) {
   advance_time(30s);
   apply_command(FieldCheckCommand{SubstationId{1}, to_feeders({4})});
   advance_time(100ms);
-  EXPECT_TRUE(find_restore_outcome(request_time, context, state).value().is_accepted);
+  EXPECT_TRUE(find_answer(request_time).value().is_accepted);
 }
 
 TEST_F(UnreadOrder, KeepsARestoreWithinItsAmount) {

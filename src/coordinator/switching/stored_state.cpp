@@ -1,0 +1,64 @@
+#include "coordinator/switching/stored_state.hpp"
+
+#include "coordinator/switching/index_validation.hpp"
+#include "coordinator/switching/migration.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::uint32_t format_version = 3;
+
+void validate_indexes(const wire::SwitchingState& state, const Grid& grid) {
+  const auto validate_feeder = [&](const auto& message) {
+    validate_index("feeder", message.feeder(), grid.feeders.size());
+  };
+  validate_feeders(state.restore().failed_feeders(), grid);
+  validate_feeders(state.manual_shed().failed_feeders(), grid);
+  for (const wire::ScopeEntry& entry : state.restore().restore_plan().scope()) {
+    validate_feeder(entry.target());
+  }
+  for (const wire::RestoreRequest& request : state.requests()) {
+    validate_feeders(request.refusal_feeders(), grid);
+  }
+  for (const wire::BreakerOrder& order : state.orders()) {
+    validate_feeder(order.target());
+  }
+  for (const wire::DoNotCloseTag& tag : state.tags()) {
+    validate_feeder(tag);
+  }
+  for (const wire::FieldCheck& check : state.field_checks()) {
+    validate_index("substation", check.substation(), grid.substations.size());
+    validate_feeders(check.open_feeders(), grid);
+  }
+}
+
+}  // namespace
+
+std::string serialize_switching_state(wire::SwitchingState state) {
+  state.set_format_version(format_version);
+  return state.SerializeAsString();
+}
+
+wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& grid,
+                                           const std::vector<GridTime>& request_times) {
+  const auto parse_into = [&](auto& message) {
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      throw InputError("the stored switching state is corrupt");
+    }
+  };
+  wire::SwitchingState state;
+  parse_into(state);
+  if (state.format_version() < 1 || state.format_version() > format_version) {
+    throw InputError("the stored switching state has format version {}; expected 1 to {}",
+                     state.format_version(), format_version);
+  }
+  if (state.format_version() <= 2) {
+    wire::format_2::SwitchingState old_state;
+    parse_into(old_state);
+    state = migrate_state(old_state, request_times);
+  }
+  validate_indexes(state, grid);
+  return state;
+}
+
+}  // namespace zomara
