@@ -35,4 +35,17 @@ bool is_valid_reading(const Grid& grid, GridTime now, NodeId sender,
          std::ranges::none_of(reading.output_mvar(), is_out_of_range);
 }
 
+void merge_range(const wire::MeterRange& range, wire::MeterRange& merged) {
+  if (!has_reading(merged)) {
+    merged = range;
+    return;
+  }
+  merged.set_was_online(merged.was_online() || range.was_online());
+  merged.set_was_offline(merged.was_offline() || range.was_offline());
+  merged.set_min_mw(std::min(merged.min_mw(), range.min_mw()));
+  merged.set_max_mw(std::max(merged.max_mw(), range.max_mw()));
+  merged.set_min_mvar(std::min(merged.min_mvar(), range.min_mvar()));
+  merged.set_max_mvar(std::max(merged.max_mvar(), range.max_mvar()));
+}
+
 }  // namespace zomara

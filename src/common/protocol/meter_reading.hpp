@@ -20,4 +20,13 @@ inline GridTime get_sample_time(const wire::MeterReading& reading) {
 bool is_valid_reading(const Grid& grid, GridTime now, NodeId sender,
                       const wire::MeterReading& reading);
 
+inline constexpr Duration meter_summary_period = 1s;
+
+inline bool has_reading(const wire::MeterRange& range) {
+  return range.was_online() || range.was_offline();
+}
+
+/// Widens `merged`, which may have no reading, to contain `range`.
+void merge_range(const wire::MeterRange& range, wire::MeterRange& merged);
+
 }  // namespace zomara

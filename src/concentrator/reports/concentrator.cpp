@@ -8,6 +8,7 @@
 #include "concentrator/decision/fleet_monitor.hpp"
 #include "concentrator/incident/incident_monitor.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
+#include "concentrator/reports/meter_statistics.hpp"
 #include "concentrator/reports/model_cache.hpp"
 #include "concentrator/reports/sensor_comparison.hpp"
 #include "concentrator/reports/summary_sender.hpp"
@@ -45,6 +46,7 @@ class Concentrator::Implementation {
         models_(cached_models_per_bus * grid.buses.size()),
         log_(grid, coordinators_),
         sensors_(grid.feeders.size()),
+        meters_(grid.units.size()),
         summaries_(grid, shard_, index, server_counts.concentrator_count),
         trace_(grid) {}
 
@@ -84,6 +86,7 @@ class Concentrator::Implementation {
     summaries_.send_summary(now.grid, shard_, coordinators_, outbox);
     trace_.send_trace(now.grid, shard_, coordinators_, outbox);
     models_.handle_timer(now.monotonic, outbox);
+    meters_.send_summary(now.grid, coordinators_, outbox);
     if (counter_timer_.poll_expiry(now.grid)) {
       send_counters(outbox);
     }
@@ -133,6 +136,7 @@ class Concentrator::Implementation {
       return false;
     }
     ++accepted_reading_count_;
+    meters_.add_reading(UnitId{sender.index}, reading);
     if (auto* monitor = std::get_if<FleetMonitor>(&monitor_)) {
       monitor->handle_meter_reading(now.grid, UnitId{sender.index}, reading);
     }
@@ -249,6 +253,7 @@ class Concentrator::Implementation {
   ShardModelCache models_;
   LogForwarder log_;
   SensorComparison sensors_;
+  MeterStatistics meters_;
   SummarySender summaries_;
   TraceBuilder trace_;
 

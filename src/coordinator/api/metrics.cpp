@@ -131,6 +131,11 @@ HttpResponse get_metrics(const ApiRequest& request) {
     scrape.add_gauge("alarm_active", "1 for each active alarm.", 1,
                      {{"alarm", alarm.id}, {"severity", std::string(to_string(alarm.severity))}});
   }
+  for (const auto& [unit, health] : request.coordinator.get_meter_health(request.now)) {
+    scrape.add_gauge(
+        "meter_health", "1 for the state of each unit's meter.", 1,
+        {{"unit", request.grid[unit].name}, {"state", std::string(to_string(health))}});
+  }
   add_node_counters(request, scrape);
   return {.body = scrape.serialize_text(),
           .content_type = "text/plain; version=0.0.4; charset=utf-8"};

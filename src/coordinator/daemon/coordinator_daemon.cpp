@@ -42,18 +42,6 @@ constexpr std::size_t max_queued_result_count = 65'536;
 /// Bounds the backoff after a read during which the process was paused.
 constexpr Duration max_read_backoff = 200ms;
 
-std::vector<NodeId> list_monitored_nodes(const NodeConfig& config) {
-  std::vector<NodeId> nodes;
-  for (const Peer& peer : config.peers) {
-    const Role role = peer.id.role;
-    if (peer.id != config.self.id && role != Role::relay && role != Role::meter &&
-        role != Role::plant) {
-      nodes.push_back(peer.id);
-    }
-  }
-  return nodes;
-}
-
 CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& grid) {
   return {.index = config.self.id.index,
           .boot_id = generate_boot_id(),
@@ -109,7 +97,7 @@ class CoordinatorDaemon {
                             return requests_.authenticate_request(request).role !=
                                    Access::anonymous;
                           }}) {
-    coordinator_.get_server_monitor().set_nodes(clock.get_now().grid, list_monitored_nodes(config));
+    set_monitored_nodes(config);
     update_clock_permissions();
     for (WorkerThread* worker : {&model_worker_, &trip_worker_}) {
       worker->post_task([] { set_thread_priority(ThreadPriority::background); });
@@ -176,11 +164,26 @@ class CoordinatorDaemon {
     return has_more;
   }
 
+  void set_monitored_nodes(const NodeConfig& config) {
+    std::vector<NodeId> servers;
+    std::vector<UnitId> metered_units;
+    for (const Peer& peer : config.peers) {
+      const Role role = peer.id.role;
+      if (role == Role::meter) {
+        metered_units.push_back(to_id<UnitId>(peer.id.index));
+      } else if (peer.id != config.self.id && role != Role::relay && role != Role::plant) {
+        servers.push_back(peer.id);
+      }
+    }
+    const GridTime now = clock_.get_now().grid;
+    coordinator_.get_server_monitor().set_nodes(now, servers);
+    coordinator_.set_metered_units(now, metered_units);
+  }
+
   void apply_config_update() {
     if (const auto config = config_updates_.take_update()) {
       api_.set_accounts(config->accounts);
-      coordinator_.get_server_monitor().set_nodes(clock_.get_now().grid,
-                                                  list_monitored_nodes(*config));
+      set_monitored_nodes(*config);
     }
   }
 

@@ -27,10 +27,11 @@ const stored::AlarmRecord* find_active_record(const Observations& node, const st
   return record != records.end() && record->cleared_ns() == 0 ? &*record : nullptr;
 }
 
-/// Returns true if the committed alarm `id` is active for `server`.
-bool is_committed_for_server(const Observations& node, const std::string& id, NodeId server) {
+/// Returns true if the committed alarm `id` is active for `subject`, one of `Alarm::nodes`.
+bool is_committed_for_subject(const Observations& node, const std::string& id,
+                              const std::string& subject) {
   const stored::AlarmRecord* record = find_active_record(node, id);
-  return record != nullptr && has_active_node(*record, to_string(server));
+  return record != nullptr && has_active_node(*record, subject);
 }
 
 void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& alarms) {
@@ -68,7 +69,7 @@ void add_redundancy_alarms(GridTime now, const Observations& node, std::vector<A
   };
   const auto add_failure_alarm = [&](Role role, const Alarm& alarm) {
     const auto was_failed = [&](NodeId server) {
-      return is_committed_for_server(node, alarm.id, server);
+      return is_committed_for_subject(node, alarm.id, to_string(server));
     };
     add_alarm(node.servers.list_failed_nodes(now, role, was_failed), alarm);
   };
@@ -407,6 +408,8 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   }
   add_shadow_alarm(now.grid, node, alarms);
   node.devices.add_alarms(now.grid, alarms);
+  add_meter_alarms(*node.config.grid, node.list_meter_health(now.grid),
+                   std::bind_front(is_committed_for_subject, std::cref(node)), alarms);
   add_server_alarms(now, node, alarms);
   add_redundancy_alarms(now.grid, node, alarms);
   add_content_alarms(now, node, alarms);

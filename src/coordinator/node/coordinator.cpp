@@ -133,6 +133,8 @@ struct Coordinator::Implementation {
         return node.fleet.add_summary(now.grid, sender.index, message.fleet_summary());
       case wire::Message::kFrequencyTrace:
         return node.add_trace(now.grid, sender, message.frequency_trace());
+      case wire::Message::kMeterSummary:
+        return node.meters.add_summary(now.grid, message.meter_summary());
       case wire::Message::kNodeCounters:
         node.fleet.set_counters(now.grid, sender.index, message.node_counters());
         return true;
@@ -252,6 +254,14 @@ void Coordinator::handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutp
 }
 
 ServerMonitor& Coordinator::get_server_monitor() { return implementation_->node.servers; }
+
+void Coordinator::set_metered_units(GridTime now, const std::vector<UnitId>& units) {
+  implementation_->node.meters.set_units(now, units);
+}
+
+std::map<UnitId, MeterHealth> Coordinator::get_meter_health(Now now) const {
+  return implementation_->node.list_meter_health(now.grid);
+}
 
 const CoordinatorConfig& Coordinator::get_config() const { return implementation_->node.config; }
 

@@ -13,6 +13,7 @@
 #include "coordinator/node/driver.hpp"
 #include "coordinator/node/frequency_monitor.hpp"
 #include "coordinator/node/last_known_positions.hpp"
+#include "coordinator/node/meter_monitor.hpp"
 #include "coordinator/state/committed_state.hpp"
 #include "coordinator/switching/context.hpp"
 #include "coordinator/switching/switching.pb.h"
@@ -60,6 +61,8 @@ class Coordinator {
   void handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output);
   /// Optional: the driver reports the liveness of processes here, for alarms.
   ServerMonitor& get_server_monitor();
+  /// Optional: the driver lists the units whose meters must report.
+  void set_metered_units(GridTime now, const std::vector<UnitId>& units);
 
   const CoordinatorConfig& get_config() const;
   CoordinatorStatus get_status(Now now) const;
@@ -77,6 +80,7 @@ class Coordinator {
   std::vector<Alarm> get_alarms() const;
   /// Also the alarms that cleared and are unacknowledged, in the same order.
   std::vector<Alarm> get_latched_alarms() const;
+  std::map<UnitId, MeterHealth> get_meter_health(Now now) const;
   std::vector<LastKnownPosition> get_last_known_positions() const;
   /// The samples from `begin`, of at most the last 120 s. A missing sample is NaN.
   wire::FrequencyTrace get_frequency_trace(GridTime begin) const;

@@ -285,6 +285,7 @@ void Observations::validate_loads(GridTime now) {
 }
 
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
+  meters.follow_telemetry(now.grid, units);
   if (now.grid - load_validation_time_ >= load_validation_period) {
     validate_loads(now.grid);
   }

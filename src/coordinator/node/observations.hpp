@@ -10,6 +10,7 @@
 #include "coordinator/node/frequency_monitor.hpp"
 #include "coordinator/node/incident_recorder.hpp"
 #include "coordinator/node/log_queue.hpp"
+#include "coordinator/node/meter_monitor.hpp"
 #include "coordinator/node/model_library.hpp"
 #include "coordinator/node/server_monitor.hpp"
 #include "coordinator/node/shadow_trip_queue.hpp"
@@ -64,6 +65,9 @@ struct Observations {
 
   /// A moved coordinator has a new key. A relay that awaits its update accepts only the others.
   bool is_leader_key_rejected(GridTime now) const;
+  std::map<UnitId, MeterHealth> list_meter_health(GridTime now) const {
+    return meters.list_health(now, fleet.is_current(now));
+  }
   const CommittedState& get_state() const { return replica.get_state(); }
   const std::string& get_storage_error() const;
   SwitchingContext make_switching_context(GridTime now) const;
@@ -77,6 +81,7 @@ struct Observations {
   ShadowTripQueue shadow_trips;
   DeviceMonitor devices;
   UnitTracker units;
+  MeterMonitor meters{*config.grid};
   LineIndexes open_lines;  ///< In the newest telemetry that this node has received.
   GridTime open_lines_time;
   FrequencyMonitor frequency;

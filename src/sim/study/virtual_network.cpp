@@ -37,7 +37,9 @@ void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
     if (outgoing.message.get() != previous_message) {
       previous_message = outgoing.message.get();
       check_message_size(sender, *outgoing.message);
-      latency = network_latency.draw_latency(random_);
+      // Meters must not shift the draws of other messages, so that runs compare with and without.
+      latency = outgoing.message->has_meter_summary() ? network_latency.maximum
+                                                      : network_latency.draw_latency(random_);
     }
     const NodeId destination = outgoing.destination;
     VirtualNode* receiver = nodes_.at(to_index(destination.role)).at(destination.index);
