@@ -10,6 +10,9 @@
 
 namespace zomara {
 
+/// A gateway's shared memory, which `reset_clock` removes because the sample clock dates it.
+inline constexpr const char* forwarded_commands_file_name = "devices-commands";
+
 /// Records whether another host shares the sample clock. A receiver drops a message whose time is
 /// 2 s from its own, so any message from another host proves that.
 class ClockAgreement {

@@ -8,7 +8,6 @@ namespace zomara {
 namespace {
 
 constexpr std::uint16_t sync_byte = 0xaa;
-constexpr std::uint16_t version_2011 = 2;
 constexpr std::size_t prefix_size = 14;
 constexpr std::size_t checksum_size = 2;
 
@@ -32,7 +31,8 @@ std::string_view FieldReader::read_bytes(std::size_t size) {
 std::string encode_phasor_frame(PhasorFrameType type, std::uint16_t stream_id, GridTime time,
                                 std::string_view body, std::uint8_t time_quality) {
   std::string bytes;
-  append_integer<std::uint16_t>(bytes, sync_byte << 8 | static_cast<int>(type) << 4 | version_2011);
+  append_integer<std::uint16_t>(bytes,
+                                sync_byte << 8 | static_cast<int>(type) << 4 | phasor_version_2011);
   append_integer<std::uint16_t>(bytes, prefix_size + body.size() + checksum_size);
   append_integer(bytes, stream_id);
   append_integer<std::uint32_t>(bytes, time.time_since_epoch() / 1s);
@@ -58,6 +58,7 @@ std::optional<PhasorFrame> take_phasor_frame(std::string_view& bytes) {
   PhasorFrame frame{.type = static_cast<PhasorFrameType>(sync >> 4 & 0xf),
                     .stream_id = reader.read_integer<std::uint16_t>(),
                     .second = reader.read_integer<std::uint32_t>()};
+  frame.version = sync & 0xf;
   const auto fraction_field = reader.read_integer<std::uint32_t>();
   frame.fraction = fraction_field & 0xff'ffff;
   frame.time_quality = fraction_field >> 24;

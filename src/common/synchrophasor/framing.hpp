@@ -34,6 +34,9 @@ enum class PhasorRequest : std::uint16_t {
 /// Of a station or a channel, padded with spaces.
 inline constexpr std::size_t phasor_name_size = 16;
 
+/// In the SYNC field. The 2005 edition has 1.
+inline constexpr int phasor_version_2011 = 2;
+
 struct PhasorFrame {
   PhasorFrameType type = PhasorFrameType::data;
   std::uint16_t stream_id = 0;
@@ -41,6 +44,7 @@ struct PhasorFrame {
   std::uint32_t fraction = 0;     ///< In units of 1 / TIME_BASE seconds.
   std::uint8_t time_quality = 0;  ///< The high byte of FRACSEC.
   std::string_view body;
+  int version = phasor_version_2011;
 };
 
 template <typename Integer>

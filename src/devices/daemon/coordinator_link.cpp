@@ -90,18 +90,20 @@ void CoordinatorLink::request_confirmations(Now now, const BreakerBank& bank) {
     for (const auto& message : make_messages(feeders, max_breakers_per_message, add_feeder)) {
       send_to_each(coordinators_, message, outbox_);
     }
-  } else if (!is_clock_shared()) {
+  } else if (!clock_agreement_.is_recorded()) {
     // The leader also answers an empty request.
     const auto message = std::make_shared<wire::Message>();
     message->mutable_breaker_states();
     send_to_each(coordinators_, message, outbox_);
   }
+  clock_confirmation_.append_requests(outbox_);
   control_.send_messages(now, outbox_);
 }
 
 void CoordinatorLink::receive_confirmations(Now now, BreakerBank& bank) {
   control_.receive_messages(now, [&](NodeId sender, const wire::Message& message) {
     clock_agreement_.add_sender(sender);
+    clock_confirmation_.handle_message(sender, message, outbox_);
     if (sender.role == Role::coordinator) {
       bank.confirm_states(message.breaker_states());
     }

@@ -5,6 +5,7 @@
 #include "common/runtime/clock_status.hpp"
 #include "common/transport/control_channel.hpp"
 #include "devices/daemon/breaker_bank.hpp"
+#include "devices/daemon/clock_confirmation.hpp"
 
 namespace zomara {
 
@@ -24,13 +25,19 @@ class CoordinatorLink {
   void request_confirmations(Now now, const BreakerBank& bank);
   void receive_confirmations(Now now, BreakerBank& bank);
 
-  /// See `ClockAgreement`.
-  bool is_clock_shared() const { return clock_agreement_.is_recorded(); }
+  /// See `ClockConfirmation`.
+  void confirm_clock() { clock_confirmation_.record_confirmation(); }
+  /// Whether the sample clock is the fleet's, and a PMU has agreed with it. A UTC that is far from
+  /// such a clock is taken to be the wrong one.
+  bool is_clock_established() const {
+    return clock_agreement_.is_recorded() && clock_confirmation_.is_confirmed();
+  }
 
  private:
   const NodeConfig& config_;
   ControlChannel control_;
   ClockAgreement clock_agreement_{config_};
+  ClockConfirmation clock_confirmation_{config_};
   std::vector<NodeId> coordinators_;
   Outbox outbox_;
   std::size_t counter_index_ = 0;  ///< Of the last one that was reported.

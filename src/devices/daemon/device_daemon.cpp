@@ -17,6 +17,7 @@
 #include "common/transport/scheduling.hpp"
 #include "devices/daemon/breaker_group.hpp"
 #include "devices/daemon/coordinator_link.hpp"
+#include "devices/daemon/forwarded_commands.hpp"
 #include "devices/daemon/gateway_lock.hpp"
 #include "devices/daemon/protocols.hpp"
 #include "devices/daemon/sample_publisher.hpp"
@@ -119,7 +120,8 @@ class DeviceDaemon {
     const GridTime now = clock_.get_now().grid;
     std::vector<QueuedCommand> commands;
     for (const FeederId feeder : feeders_) {
-      const std::optional<PackedCommand> packed = layout_->read_command(feeder);
+      const std::optional<PackedCommand> packed =
+          forwarded_commands_.find_newest_command(feeder, *layout_);
       if (std::optional<BreakerCommand> command = packed ? unpack_command(*packed) : std::nullopt) {
         bank_.update_tracker(feeder, [&](BreakerTracker& tracker) {
           command = tracker.inherit_command(now, *command);
@@ -155,6 +157,7 @@ class DeviceDaemon {
       for (const PackedCommand& packed : reader.take_commands(sample_period)) {
         const std::optional<BreakerCommand> command = unpack_command(packed);
         if (command && device_by_feeder_.contains(command->feeder)) {
+          forwarded_commands_.record_command(packed);
           device_by_feeder_.at(command->feeder)
               ->queue_command({*command, to_grid_time(packed.sample_ns)});
         }
@@ -163,8 +166,11 @@ class DeviceDaemon {
   }
 
   void check_clock(Now now) {
+    if (std::ranges::any_of(streams_, &TelemetrySource::has_confirmed_clock)) {
+      link_.confirm_clock();
+    }
     const bool must_keep_clock =
-        link_.is_clock_shared() || std::ranges::any_of(streams_, [&](const auto& stream) {
+        link_.is_clock_established() || std::ranges::any_of(streams_, [&](const auto& stream) {
           return stream->forbids_clock_reset(now.grid);
         });
     if (clock_reset_timer_.add_observation(now.monotonic, clock_.get_error(), must_keep_clock)) {
@@ -204,6 +210,7 @@ class DeviceDaemon {
   const NodeConfig& config_;
   std::vector<FeederId> feeders_;
   std::shared_ptr<BusLayout> layout_ = map_bus_layout(config_.runtime_directory);
+  ForwardedCommands forwarded_commands_{config_.runtime_directory};
   UtcClock& clock_;
   ClockResetTimer clock_reset_timer_;
   CoordinatorLink& link_;

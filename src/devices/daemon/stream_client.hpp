@@ -25,6 +25,7 @@ class StreamClient : public TelemetrySource {
   bool forbids_clock_reset(GridTime now) const override {
     return session_.forbids_clock_reset(now);
   }
+  bool has_confirmed_clock() const override { return session_.has_confirmed_clock(); }
 
  private:
   using ErrorCode = boost::system::error_code;

@@ -15,8 +15,9 @@ Duration compute_clock_correction(Duration error, Duration utc, Duration elapsed
 /// Decides when to restart a host that started with a wrong UTC, which has since been corrected.
 class ClockResetTimer {
  public:
-  /// `error` is UTC less the sample clock. `must_keep_clock` is true if another host or a PMU
-  /// agrees with the sample clock, or if frequency is abnormal. Returns true if a reset is due.
+  /// `error` is UTC less the sample clock. `must_keep_clock` is true if the fleet and a PMU have
+  /// agreed with the sample clock, a PMU does now, or frequency is abnormal. Returns true if a
+  /// reset is due.
   bool add_observation(MonotonicTime now, Duration error, bool must_keep_clock);
 
  private:

@@ -12,23 +12,8 @@ namespace {
 constexpr Duration reconnection_timeout = 1s;
 /// A PMU may begin to send at a later full second.
 constexpr Duration first_frame_timeout = 5s;
-constexpr Duration min_restart_time = 2s;
-constexpr Duration min_load_swing_time = std::chrono::minutes(2);
 /// Allows for the error of the host's clock.
 constexpr Duration max_frame_lead = 10ms;
-
-/// Whether the same channels can give `before` and, after `silence`, `after`. A feeder may have
-/// opened meanwhile.
-bool is_plausible_change(const Measurement& before, const Measurement& after, Duration silence) {
-  // From the tolerance of a shed, to the 30% by which loads swing within minutes.
-  const double max_change_share =
-      std::lerp(0.1, 0.3, std::min(to_seconds(silence) / to_seconds(min_load_swing_time), 1.0));
-  constexpr double noise_mw = 0.1;
-  return std::abs(after.voltage_pu - before.voltage_pu) <= max_change_share &&
-         (std::abs(after.load_mw) <= noise_mw ||
-          std::abs(after.load_mw - before.load_mw) <=
-              noise_mw + max_change_share * std::abs(before.load_mw));
-}
 
 /// After a large step of the host's UTC, the PMU agrees either with that or with the sample clock.
 Duration compute_frame_age(StreamTime now, Duration frame_time) {
@@ -43,7 +28,10 @@ Duration compute_frame_age(StreamTime now, Duration frame_time) {
 
 StreamSession::StreamSession(const std::vector<FeederPoints>& rows, const SystemOptions& options,
                              GridTime now)
-    : address_(rows.front().stream), options_(options), valid_times_(rows.size(), now) {
+    : address_(rows.front().stream),
+      options_(options),
+      valid_times_(rows.size(), now),
+      guard_(rows.size()) {
   for (const FeederPoints& row : rows) {
     feeders_.push_back(row.feeder);
     points_.push_back(row.measurement);
@@ -82,6 +70,7 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
   } else if (frame.type == PhasorFrameType::configuration_2) {
     reset_decoder(output);
     decoder_.emplace(parse_configuration(frame.body), points_, options_);
+    guard_.add_configuration(now.grid, frame.body);
     if (address_.local_port != 0) {
       output.configuration_frame =
           encode_phasor_frame(frame.type, address_.id, GridTime(now.utc), frame.body);
@@ -98,9 +87,7 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
                                       StreamOutput& output) {
   is_starting_ = false;
   DecodedFrame decoded = decoder_->decode_frame(frame);
-  // The flag falls at a change in the 2011 edition, and rises at it in the 2005 edition.
-  if (std::exchange(configuration_flag_count_, decoded.configuration_flag_count) !=
-      decoded.configuration_flag_count) {
+  if (!apply_configuration_flags(decoded.configuration_flag_count, frame.version, output)) {
     reset_decoder(output);
     fault_cause_ = "the configuration changed, and no CFG-2 frame has followed";
     return send_request(now, PhasorRequest::send_configuration_2, output);
@@ -117,8 +104,10 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
     return measurement.frequency_hz < options_.steady_minimum_hz ||
            measurement.frequency_hz > options_.steady_maximum_hz;
   };
-  if (std::chrono::abs(now.grid - GridTime(decoded.utc_time)) <= max_slewed_error ||
-      std::ranges::any_of(decoded.measurements, is_abnormal)) {
+  const bool agrees_with_clock =
+      std::chrono::abs(now.grid - GridTime(decoded.utc_time)) <= max_slewed_error;
+  has_confirmed_clock_ |= agrees_with_clock;
+  if (agrees_with_clock || std::ranges::any_of(decoded.measurements, is_abnormal)) {
     clock_reset_hold_end_ = now.grid + device_timeout;
   }
   fault_cause_ = decoded.invalid_cause;
@@ -126,8 +115,9 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
     fault_cause_ = "frames repeat the same values";
   }
   // Any other PMU sends its configuration at each reconnection.
-  if (address_.local_port != 0 && invalidate_jumps(now.grid, decoded.measurements)) {
-    fault_cause_ = "values jumped across a silence, and no CFG-2 frame has followed";
+  if (address_.local_port != 0 && guard_.invalidate_jumps(now.grid, decoded.measurements)) {
+    fault_cause_ =
+        "a silence or a jump may hide a change of scale, and no CFG-2 frame has followed";
   }
   // Such a frame is still used, but the shed schedule does not allow for its delay.
   const bool is_late = age > from_seconds(options_.frame_latency_s);
@@ -144,28 +134,23 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
                        decoder_->get_frame_period(), output.samples);
 }
 
-bool StreamSession::invalidate_jumps(GridTime now, std::vector<Measurement>& measurements) {
-  bool has_jump = false;
-  for (std::size_t index = 0; index < measurements.size(); ++index) {
-    Measurement& measurement = measurements[index];
-    if (!measurement.is_valid()) {
-      continue;
-    }
-    const auto& [time, previous] = last_measurements_[index];
-    if (previous.is_valid() && now - time >= min_restart_time &&
-        !is_plausible_change(previous, measurement, now - time)) {
-      measurement = {};
-      has_jump = true;
-    } else {
-      last_measurements_[index] = {now, measurement};
-    }
+bool StreamSession::apply_configuration_flags(std::size_t flag_count, int version,
+                                              StreamOutput& output) {
+  const std::size_t previous_count = std::exchange(configuration_flag_count_, flag_count);
+  // A PMU that takes requests is asked at both edges of the flag, which costs only a frame.
+  if (address_.local_port == 0) {
+    return flag_count == previous_count;
   }
-  return has_jump;
+  const ConfigurationGuard::FlagResult result =
+      guard_.apply_flags(previous_count, flag_count, version);
+  if (result == ConfigurationGuard::FlagResult::announced) {
+    output.configuration_frame.emplace();
+  }
+  return result != ConfigurationGuard::FlagResult::obsolete;
 }
 
 void StreamSession::reset_decoder(StreamOutput& output) {
   decoder_.reset();
-  last_measurements_.assign(feeders_.size(), {});
   if (address_.local_port != 0) {
     output.configuration_frame.emplace();
   }

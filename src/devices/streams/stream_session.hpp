@@ -1,6 +1,7 @@
 #pragma once
 
 #include "devices/points/device_fault.hpp"
+#include "devices/streams/configuration_guard.hpp"
 #include "devices/streams/frame_decoder.hpp"
 #include "devices/streams/freeze_detector.hpp"
 #include "devices/streams/resampler.hpp"
@@ -52,15 +53,15 @@ class StreamSession {
   /// Whether a frame of the last half second forbids a reset of the sample clock: its time stamp
   /// agrees with that clock, or its frequency is outside the steady band.
   bool forbids_clock_reset(GridTime now) const { return now <= clock_reset_hold_end_; }
+  bool has_confirmed_clock() const { return has_confirmed_clock_; }
 
   const DeviceAddress& get_address() const { return address_; }
 
  private:
   void handle_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
   void handle_data_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
-  /// Invalidates the `measurements` that have jumped across a silence, and returns true if any has.
-  /// A PMU that restarts with other channels or scales need not set the configuration flag.
-  bool invalidate_jumps(GridTime now, std::vector<Measurement>& measurements);
+  /// Returns false if STAT bit 10 shows that the configuration is obsolete.
+  bool apply_configuration_flags(std::size_t flag_count, int version, StreamOutput& output);
   void reset_decoder(StreamOutput& output);
   void send_request(StreamTime now, PhasorRequest request, StreamOutput& output) const;
 
@@ -73,12 +74,12 @@ class StreamSession {
   std::string buffer_;  ///< An incomplete frame.
   std::optional<FrameDecoder> decoder_;
   std::size_t configuration_flag_count_ = 0;
-  /// By feeder: the newest valid measurement since the configuration, and its arrival time.
-  std::vector<std::pair<GridTime, Measurement>> last_measurements_;
+  ConfigurationGuard guard_;
   FreezeDetector freeze_detector_;
   Resampler resampler_{options_.nominal_hz};
   GridTime activity_time_;
   GridTime clock_reset_hold_end_;
+  bool has_confirmed_clock_ = false;
   bool is_starting_ = false;  ///< A TCP stream has sent its configuration, and no data frame.
   std::string fault_cause_;
 };

@@ -24,6 +24,8 @@ class TelemetrySource {
 
   /// Whether a recent time stamp agrees with the sample clock, or frequency is abnormal.
   virtual bool forbids_clock_reset(GridTime now) const = 0;
+  /// Whether any time stamp has agreed with the sample clock.
+  virtual bool has_confirmed_clock() const = 0;
 };
 
 }  // namespace zomara

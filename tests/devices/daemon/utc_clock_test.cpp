@@ -1,6 +1,5 @@
 #include "devices/daemon/utc_clock.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace zomara {
@@ -51,11 +50,6 @@ TEST(ClockCorrection, ResetsTheClockOfAHostThatStartedAnHourWrong) {
     EXPECT_EQ(find_reset_delay(error, 10min), Duration::max());
   }
   EXPECT_EQ(find_reset_delay(60s, 0s), Duration::max());
-}
-
-// Hosts that exchange messages started with the same wrong UTC, which is then corrected.
-TEST(KnownIssueClockCorrection, FollowsAStepOfAnHourWithinTenMinutes) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow_step(-1h, midnight + 5h, 10min).count(), 0), "");
 }
 
 }  // namespace

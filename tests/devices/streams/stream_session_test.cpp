@@ -6,7 +6,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace zomara {
 namespace {
@@ -255,6 +254,16 @@ TEST_F(StreamSessionTest, ForbidsAClockResetIfThePmuAgreesWithTheClockOrFrequenc
   EXPECT_TRUE(session->forbids_clock_reset(now));
 }
 
+TEST_F(StreamSessionTest, OnlyAPmuThatAgreesWithTheSampleClockConfirmsIt) {
+  start_session();
+  utc_step = 1h;
+  deliver_data(make_data());
+  EXPECT_FALSE(session->has_confirmed_clock());
+  deliver_data(make_data(), 1h);
+  deliver_data(make_data());
+  EXPECT_TRUE(session->has_confirmed_clock());
+}
+
 TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpInASilence) {
   rows[0].stream.local_port = 4713;
   start_session();
@@ -290,9 +299,7 @@ TEST_F(StreamSessionTest, RejectsASmallChangeOfScaleInASpontaneousStream) {
   EXPECT_FALSE(output.samples.at(1).measurements[1].is_valid());
 }
 
-using KnownIssueStreamSession = StreamSessionTest;
-
-TEST_F(KnownIssueStreamSession, RejectsAChangeOfScaleThatTheLoadCouldHaveMadeInALongSilence) {
+TEST_F(StreamSessionTest, RejectsAChangeOfScaleThatTheLoadCouldHaveMadeInALongSilence) {
   rows[0].stream.local_port = 4713;
   start_session();
   deliver_data(make_data());
@@ -302,8 +309,74 @@ TEST_F(KnownIssueStreamSession, RejectsAChangeOfScaleThatTheLoadCouldHaveMadeInA
   angle_rad += 0.001;
   deliver_data(make_data());
   deliver_data(make_data());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(output.samples.at(1).measurements[1].is_valid()),
-                          "Actual: true");
+  EXPECT_FALSE(output.samples.at(1).measurements[1].is_valid());
+  // A change of the load can have hidden one of the scale.
+  EXPECT_FALSE(output.samples.at(1).measurements[0].is_valid());
+}
+
+struct SpontaneousFlagTest : StreamSessionTest {
+  SpontaneousFlagTest() {
+    rows[0].stream.local_port = 4713;
+    start_session();
+  }
+
+  /// Returns whether the last of three frames with `status` gives the second feeder a valid sample.
+  bool deliver_status(int status) {
+    for (int count = 0; count < 3; ++count) {
+      output = {};
+      angle_rad += 0.001;
+      std::string frame = encode_phasor_frame(PhasorFrameType::data, 7, now += sample_period,
+                                              make_data(50, status));
+      frame[1] = static_cast<char>(version);
+      frame.resize(frame.size() - 2);
+      append_integer(frame, compute_checksum(frame));
+      deliver_bytes(frame);
+    }
+    return !output.samples.empty() && output.samples.back().measurements[1].is_valid();
+  }
+
+  void deliver_configuration(char change_count) {
+    std::string body = make_configuration();
+    body[body.size() - 3] = change_count;  // The last station's CFGCNT.
+    deliver_frame(PhasorFrameType::configuration_2, body);
+  }
+
+  static constexpr int change_flag = 0x400;
+  int version = 2;
+};
+
+TEST_F(SpontaneousFlagTest, AnnouncedChangeWithItsConfigurationLosesNoSample) {
+  EXPECT_TRUE(deliver_status(0));
+  EXPECT_TRUE(deliver_status(change_flag));
+  deliver_configuration(1);
+  EXPECT_TRUE(deliver_status(0));
+}
+
+TEST_F(SpontaneousFlagTest, RepeatOfTheOldConfigurationDoesNotCoverTheChange) {
+  EXPECT_TRUE(deliver_status(change_flag));
+  deliver_configuration(0);
+  EXPECT_FALSE(deliver_status(0));
+  deliver_configuration(1);
+  EXPECT_TRUE(deliver_status(0));
+  EXPECT_TRUE(deliver_status(change_flag));
+  EXPECT_FALSE(deliver_status(0));
+}
+
+TEST_F(SpontaneousFlagTest, JumpAtTheAnnouncementNeedsAConfiguration) {
+  EXPECT_TRUE(deliver_status(0));
+  analog_kw *= 2;
+  EXPECT_FALSE(deliver_status(change_flag));
+}
+
+TEST_F(SpontaneousFlagTest, FlagOfThe2005EditionRisesAtTheChange) {
+  version = 1;
+  EXPECT_TRUE(deliver_status(0));
+  EXPECT_FALSE(deliver_status(change_flag));
+  deliver_configuration(1);
+  EXPECT_TRUE(deliver_status(change_flag));
+  EXPECT_TRUE(deliver_status(0));
+  deliver_configuration(2);
+  EXPECT_TRUE(deliver_status(change_flag));
 }
 
 TEST_F(StreamSessionTest, OneStationsConfigurationFlagDoesNotHideAnothers) {
