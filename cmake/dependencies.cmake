@@ -3,6 +3,9 @@ find_package(PkgConfig REQUIRED)
 find_package(Boost 1.74 REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(Eigen3 3.4 REQUIRED NO_MODULE)
+# A seed must give the same study on every processor. By default Eigen takes square roots of floats
+# with rsqrtps, whose result differs between vendors, and orders a product's sums by the cache size.
+target_compile_definitions(Eigen3::Eigen INTERFACE EIGEN_FAST_MATH=0 EIGEN_NO_CPUID)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)

@@ -9,6 +9,10 @@
 #include <functional>
 #include <type_traits>
 
+#if defined(__x86_64__) && !defined(__clang__)
+#include <sys/platform/x86.h>
+#endif
+
 /// Arithmetic that is written once for a `Real`, which is `double` or a `Vector` of independent
 /// lanes. A lane's result does not depend on the other lanes or on the instruction set.
 ///
@@ -239,8 +243,9 @@ inline Float8 sum_lanes(const Float8& value) {
 #if defined(__x86_64__) && !defined(__clang__)
 #define ZOMARA_TARGET(features) [[gnu::target(features), gnu::flatten]]
 
+/// `GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512DQ,-AVX2` selects the narrower vectors.
 inline std::size_t get_native_lane_count() {
-  return __builtin_cpu_supports("avx512dq") ? 16 : __builtin_cpu_supports("avx2") ? 8 : 4;
+  return CPU_FEATURE_ACTIVE(AVX512DQ) ? 16 : CPU_FEATURE_ACTIVE(AVX2) ? 8 : 4;
 }
 #else
 #define ZOMARA_TARGET(features)

@@ -123,6 +123,7 @@ Scenario parse_scenario(std::string text, const std::filesystem::path& path,
   scenario.report_capacity_per_s =
       root.get_number("report_capacity_per_s", {100, 1e9}, scenario.report_capacity_per_s);
   scenario.max_relay_lag_ms = root.get_number("max_relay_lag_ms", {0, 1000}, 0);
+  scenario.warm_up_s = root.get_number("warm_up_s", {0, 3600}, scenario.warm_up_s);
   scenario.options = read_system_options(root);
   read_grid(root, path, scenario);
   scenario.server_counts =

@@ -114,6 +114,9 @@ struct Scenario {
   double report_capacity_per_s = 500'000;
   /// In a study, relays wait up to this long for a processor at each sample.
   double max_relay_lag_ms = 0;
+  /// In a study, the plant runs this long before time 0, so its noise at the events does not depend
+  /// on when the relays are armed.
+  double warm_up_s = 5.08;
   PlantSettings plant;                ///< Complete, with the seed and every unit's output.
   std::vector<ScenarioEvent> events;  ///< By `at_s`, then in file order.
 

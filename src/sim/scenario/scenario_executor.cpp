@@ -204,6 +204,9 @@ class ScenarioExecutor::Implementation {
       }
       return;
     }
+    if (now + sample_period < settings_.earliest_time_zero) {
+      return;
+    }
     const Duration delay = std::max(settings_.start_delay, get_observation_delay(scenario_));
     const auto sample_index = (now + delay).time_since_epoch() / sample_period + 1;
     time_zero_ = GridTime(sample_index * sample_period);

@@ -23,6 +23,8 @@ struct ExecutorSettings {
   Duration arming_timeout = 60s;
   /// From the last relay being armed to time 0: the time to deliver the plant events.
   Duration start_delay = 100ms;
+  /// Time 0 waits for this instant even if every relay is armed sooner.
+  GridTime earliest_time_zero{};
   /// Each `ControlNode` is emitted this early, but not before time 0, to reach a remote host in
   /// time.
   Duration fault_lead{};

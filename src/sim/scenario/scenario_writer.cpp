@@ -145,6 +145,9 @@ std::string format_scenario(const Scenario& scenario) {
   if (scenario.report_capacity_per_s != Scenario().report_capacity_per_s) {
     append_value(text, "report_capacity_per_s", scenario.report_capacity_per_s);
   }
+  if (scenario.warm_up_s != Scenario().warm_up_s) {
+    append_value(text, "warm_up_s", scenario.warm_up_s);
+  }
   if (scenario.max_relay_lag_ms != 0) {
     append_value(text, "max_relay_lag_ms", scenario.max_relay_lag_ms);
   }

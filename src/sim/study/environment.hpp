@@ -16,19 +16,24 @@ namespace zomara {
 struct Environment {
   /// 2025-01-01T00:00:00Z.
   static constexpr GridTime start_time{1'735'689'600s};
-  static constexpr std::uint64_t latency_stream = 0x1a7e;
+  static constexpr std::uint64_t launch_stream = 0x1a7e;
 
   const Scenario& scenario;
   ModelSetCache& models;
   std::function<void(NodeId, const std::string& line)> write_log;
   Scheduler scheduler{start_time};
-  Random random{scenario.seed, latency_stream};
+  /// One draw for each node's first start, in the order of their creation.
+  Random launch_random{scenario.seed, launch_stream};
+  RandomStreams streams{scenario.seed};
   Plant plant{*scenario.grid, scenario.plant, start_time};
-  VirtualNetwork network{scheduler, random};
-  VirtualStore store{scheduler, random, scenario.server_counts.store_count};
+  VirtualNetwork network{scheduler, streams};
+  VirtualStore store{scheduler, streams.get_stream({StreamKind::store}),
+                     scenario.server_counts.store_count};
   TripVoter trip_voter;
   std::map<SubstationId, std::shared_ptr<StationBusLayout>> station_buses;
   double storm_factor = 1;
+
+  GridTime get_warm_up_end() const { return start_time + from_seconds(scenario.warm_up_s); }
 };
 
 }  // namespace zomara

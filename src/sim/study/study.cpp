@@ -26,7 +26,8 @@ class Study {
                      }},
         executor_(scenario, {.operator_token = std::string(VirtualCoordinator::operator_token),
                              .find_leader = [this](Role role) { return find_leader(role); },
-                             .start_delay = 0s}) {
+                             .start_delay = 0s,
+                             .earliest_time_zero = environment_.get_warm_up_end()}) {
     const ControlNode start{.operation = NodeOperation::start};
     for (std::uint32_t index = 0; index < scenario.server_counts.coordinator_count; ++index) {
       coordinators_.emplace_back(environment_, index).apply_action(start);
@@ -158,7 +159,6 @@ class Study {
 
   void perform_action(const SetNetworkConditions& action) {
     environment_.network.set_conditions(action);
-    meters_->set_conditions(action);
   }
 
   void perform_action(const SetStormFactor& action) { environment_.storm_factor = action.factor; }

@@ -5,7 +5,9 @@
 namespace zomara {
 
 VirtualBus::VirtualBus(Environment& environment, std::deque<VirtualRelay>& relays)
-    : environment_(environment), relays_(relays) {
+    : environment_(environment),
+      random_(environment.streams.get_stream({StreamKind::sample_latency})),
+      relays_(relays) {
   const PlantSettings& plant = environment.scenario.plant;
   if (plant.frames_per_s != PlantSettings().frames_per_s || plant.frame_latency_ms > 0) {
     stream_.emplace(plant.frames_per_s, plant.nominal_hz);
@@ -14,8 +16,7 @@ VirtualBus::VirtualBus(Environment& environment, std::deque<VirtualRelay>& relay
 
 void VirtualBus::publish_samples() {
   const Scenario& scenario = environment_.scenario;
-  const GridTime time =
-      environment_.scheduler.get_time() + sample_latency.draw_latency(environment_.random);
+  const GridTime time = environment_.scheduler.get_time() + sample_latency.draw_latency(random_);
   if (!stream_ && scenario.max_relay_lag_ms == 0) {
     return environment_.scheduler.schedule_at(
         time, [this] { deliver_samples(environment_.plant.get_samples(), 0, 1); });
@@ -28,7 +29,7 @@ void VirtualBus::publish_samples() {
   const Duration max_latency = from_seconds(scenario.plant.frame_latency_ms / 1000);
   for (const VirtualStream::Delivery& delivery : stream_->add_samples(snapshot)) {
     const Duration latency =
-        LatencyRange{max_latency - frame_jitter, max_latency}.draw_latency(environment_.random);
+        LatencyRange{max_latency - frame_jitter, max_latency}.draw_latency(random_);
     publish_lagged_samples(std::max(time, delivery.frame_time + latency), delivery.snapshot);
   }
 }
@@ -37,7 +38,7 @@ void VirtualBus::publish_lagged_samples(GridTime earliest_time,
                                         const std::shared_ptr<SampleSnapshot>& snapshot) {
   const Duration max_lag = from_seconds(environment_.scenario.max_relay_lag_ms / 1000);
   for (std::size_t group = 0; group < lag_group_count; ++group) {
-    const Duration lag = LatencyRange{{}, max_lag}.draw_latency(environment_.random);
+    const Duration lag = LatencyRange{{}, max_lag}.draw_latency(random_);
     delivery_times_[group] = std::max(delivery_times_[group], earliest_time + lag);
     environment_.scheduler.schedule_at(delivery_times_[group], [this, snapshot, group] {
       deliver_samples(snapshot->samples, group, lag_group_count);

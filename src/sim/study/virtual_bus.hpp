@@ -27,6 +27,7 @@ class VirtualBus {
                        std::size_t stride);
 
   Environment& environment_;
+  Random& random_;
   std::deque<VirtualRelay>& relays_;
   std::optional<VirtualStream> stream_;
   std::array<GridTime, lag_group_count> delivery_times_{};

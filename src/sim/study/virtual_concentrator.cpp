@@ -61,9 +61,9 @@ void VirtualConcentrator::enqueue_reports(std::vector<Report>& reports) {
   }
   if (accepted_s < service_s) {
     const double loss_probability = std::pow(1 - accepted_s / service_s, environment_.storm_factor);
-    std::erase_if(reports, [&](const Report& /*report*/) {
-      return environment_.random.draw_bernoulli(loss_probability);
-    });
+    Random& random = get_random(StreamKind::report_queue);
+    std::erase_if(
+        reports, [&](const Report& /*report*/) { return random.draw_bernoulli(loss_probability); });
   }
   const Duration delay = get_queue_delay() + from_seconds(accepted_s);
   queue_empty_time_ = get_now().grid + delay;

@@ -9,7 +9,7 @@ void VirtualCoordinator::start_process() {
   response_handlers_.clear();
   coordinator_.emplace(
       CoordinatorConfig{.index = index,
-                        .boot_id = BootId{environment_.random()},
+                        .boot_id = BootId{get_random(StreamKind::process)()},
                         .grid = scenario.grid.get(),
                         .options = scenario.options,
                         .server_counts = scenario.server_counts,
@@ -37,7 +37,7 @@ void VirtualCoordinator::handle_message(NodeId sender, const wire::Message& mess
 
 void VirtualCoordinator::notify_peer_exit(std::uint32_t index) {
   if (is_started() && get_condition().is_connected()) {
-    run_after(http_latency.draw_latency(environment_.random), [this, index] {
+    run_after(http_latency.draw_latency(get_random(StreamKind::http)), [this, index] {
       coordinator_->handle_peer_exit(get_now(), index, output_);
       perform_output();
     });
@@ -45,7 +45,7 @@ void VirtualCoordinator::notify_peer_exit(std::uint32_t index) {
 }
 
 void VirtualCoordinator::send_request(const HttpRequest& request, const ResponseHandler& respond) {
-  environment_.scheduler.schedule_after(http_latency.draw_latency(environment_.random),
+  environment_.scheduler.schedule_after(http_latency.draw_latency(get_random(StreamKind::http)),
                                         [=, this] { receive_request(request, respond); });
 }
 
@@ -98,7 +98,11 @@ void VirtualCoordinator::submit_store_request(StoreRequest request) {
 }
 
 void VirtualCoordinator::start_model_job(const ModelJob& job) {
-  run_after(model_build_latency.draw_latency(environment_.random), [this, job] {
+  // A build in the warm-up takes no time, so that every relay is armed well before that ends.
+  const Duration latency = get_now().grid >= environment_.get_warm_up_end()
+                               ? model_build_latency.draw_latency(get_random(StreamKind::job))
+                               : Duration();
+  run_after(latency, [this, job] {
     const Scenario& scenario = environment_.scenario;
     coordinator_->handle_models(
         get_now(), environment_.models.build_models(*scenario.grid, scenario.options, job),
@@ -108,7 +112,7 @@ void VirtualCoordinator::start_model_job(const ModelJob& job) {
 }
 
 void VirtualCoordinator::start_trip_job(const TripJob& trip) {
-  run_after(trip_fit_latency.draw_latency(environment_.random), [this, trip] {
+  run_after(trip_fit_latency.draw_latency(get_random(StreamKind::job)), [this, trip] {
     const Scenario& scenario = environment_.scenario;
     if (auto measurement = fit_trip(*scenario.grid, scenario.options, *trip)) {
       coordinator_->handle_trip_measurement(std::move(*measurement), output_);
@@ -122,7 +126,7 @@ void VirtualCoordinator::send_response(ApiResponse response) {
   response_handlers_.erase(response.id);
   if (!get_condition().is_outbound_lost) {
     environment_.scheduler.schedule_after(
-        http_latency.draw_latency(environment_.random),
+        http_latency.draw_latency(get_random(StreamKind::http)),
         [respond = std::move(respond), content = std::optional(std::move(response.response))] {
           respond(content);
         });

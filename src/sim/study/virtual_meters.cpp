@@ -14,7 +14,6 @@ VirtualMeters::VirtualMeters(Environment& environment, const std::deque<VirtualR
                              std::deque<VirtualConcentrator>& concentrators)
     : environment_(environment),
       random_(environment.scenario.seed, meter_stream),
-      link_(environment.scheduler, random_),
       datagrams_(environment.scheduler, [&concentrators](std::vector<Datagram>& batch) {
         for (const auto& [sender, outgoing] : batch) {
           concentrators[outgoing.destination.index].receive_message(sender, outgoing.message);
@@ -69,9 +68,11 @@ void VirtualMeters::deliver_samples(GridTime time, const std::vector<UnitSample>
     if (is_link_up(index)) {
       const Duration latency = network_latency.draw_latency(random_);
       for (const OutgoingMessage& outgoing : outbox_) {
-        link_.impair_datagram([&](Duration injected_delay) {
-          datagrams_.push_item(latency + injected_delay, {{Role::meter, index}, outgoing});
-        });
+        environment_.network.impair_datagram(
+            {Role::meter, index}, outgoing.destination, outgoing.message->body_case(),
+            [&](Duration injected_delay) {
+              datagrams_.push_item(latency + injected_delay, {{Role::meter, index}, outgoing});
+            });
       }
     }
     outbox_.clear();

@@ -14,8 +14,6 @@ class VirtualMeters {
   VirtualMeters(Environment& environment, const std::deque<VirtualRelay>& relays,
                 std::deque<VirtualConcentrator>& concentrators);
 
-  void set_conditions(const SetNetworkConditions& conditions) { link_.set_conditions(conditions); }
-
   /// Schedules the delivery of the plant's newest samples. Each meter gets its samples in order.
   void publish_samples();
 
@@ -31,7 +29,6 @@ class VirtualMeters {
 
   Environment& environment_;
   Random random_;
-  VirtualNetwork link_;
   DelayQueue<Datagram> datagrams_;
   std::vector<std::vector<const VirtualRelay*>> link_relays_;  ///< By unit.
   std::vector<Meter> meters_;

@@ -19,8 +19,8 @@ void check_message_size(NodeId sender, const wire::Message& message) {
 
 }  // namespace
 
-VirtualNetwork::VirtualNetwork(Scheduler& scheduler, Random& random)
-    : random_(random), datagrams_(scheduler, [](std::vector<Datagram>& batch) {
+VirtualNetwork::VirtualNetwork(Scheduler& scheduler, RandomStreams& streams)
+    : streams_(streams), datagrams_(scheduler, [](std::vector<Datagram>& batch) {
         for (const Datagram& datagram : batch) {
           datagram.receiver->receive_message(datagram.sender, datagram.message);
         }
@@ -34,12 +34,12 @@ void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
   const wire::Message* previous_message = nullptr;
   Duration latency{};
   for (const OutgoingMessage& outgoing : outbox) {
+    const int message_type = outgoing.message->body_case();
     if (outgoing.message.get() != previous_message) {
       previous_message = outgoing.message.get();
       check_message_size(sender, *outgoing.message);
-      // Meters must not shift the draws of other messages, so that runs compare with and without.
-      latency = outgoing.message->has_meter_summary() ? network_latency.maximum
-                                                      : network_latency.draw_latency(random_);
+      latency = network_latency.draw_latency(
+          streams_.get_stream({StreamKind::message_latency, sender, {}, message_type}));
     }
     const NodeId destination = outgoing.destination;
     VirtualNode* receiver = nodes_.at(to_index(destination.role)).at(destination.index);
@@ -47,7 +47,7 @@ void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
       datagrams_.push_item(latency + injected_delay, {sender, receiver, outgoing.message});
     };
     if (sender.role == Role::relay || destination.role == Role::relay) {
-      impair_datagram(deliver);
+      impair_datagram(sender, destination, message_type, deliver);
     } else {
       deliver({});
     }

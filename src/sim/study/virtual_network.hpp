@@ -7,6 +7,7 @@
 #include "sim/scenario/actions.hpp"
 #include "sim/study/delay_queue.hpp"
 #include "sim/study/latency.hpp"
+#include "sim/study/random_streams.hpp"
 
 namespace zomara {
 
@@ -15,7 +16,7 @@ class VirtualNode;
 /// The wide-area network. It passes parsed messages, with no serialization or authentication.
 class VirtualNetwork {
  public:
-  VirtualNetwork(Scheduler& scheduler, Random& random);
+  VirtualNetwork(Scheduler& scheduler, RandomStreams& streams);
 
   /// Nodes of one role attach in index order.
   void attach_node(VirtualNode& node);
@@ -27,13 +28,14 @@ class VirtualNetwork {
 
   /// Calls `deliver(delay)` for each copy that arrives of a datagram to or from a relay.
   template <typename Function>
-  void impair_datagram(Function&& deliver) {
-    if (draw_percent(conditions_.loss_percent)) {
+  void impair_datagram(NodeId sender, NodeId receiver, int message_type, Function&& deliver) {
+    const StreamKey link{StreamKind::link_impairment, sender, receiver, message_type};
+    if (draw_percent(link, conditions_.loss_percent)) {
       return;
     }
-    deliver(draw_injected_delay());
-    if (draw_percent(conditions_.duplicate_percent)) {
-      deliver(draw_injected_delay());
+    deliver(draw_injected_delay(link));
+    if (draw_percent(link, conditions_.duplicate_percent)) {
+      deliver(draw_injected_delay(link));
     }
   }
 
@@ -44,15 +46,18 @@ class VirtualNetwork {
     std::shared_ptr<const wire::Message> message;
   };
 
-  bool draw_percent(double percent) { return percent > 0 && random_.draw_bernoulli(percent / 100); }
+  bool draw_percent(const StreamKey& link, double percent) {
+    return percent > 0 && streams_.get_stream(link).draw_bernoulli(percent / 100);
+  }
 
-  Duration draw_injected_delay() {
-    const double jitter_ms =
-        conditions_.jitter_ms > 0 ? random_.draw_uniform(0, conditions_.jitter_ms) : 0;
+  Duration draw_injected_delay(const StreamKey& link) {
+    const double jitter_ms = conditions_.jitter_ms > 0
+                                 ? streams_.get_stream(link).draw_uniform(0, conditions_.jitter_ms)
+                                 : 0;
     return Duration(static_cast<std::int64_t>((conditions_.delay_ms + jitter_ms) * 1e6));
   }
 
-  Random& random_;
+  RandomStreams& streams_;
   SetNetworkConditions conditions_;
   std::array<std::vector<VirtualNode*>, 3> nodes_;  ///< By role, then index.
   DelayQueue<Datagram> datagrams_;

@@ -26,10 +26,12 @@ void VirtualNode::apply_action(const ControlNode& action) {
     paused_tasks_.clear();
   } else if (action.operation == NodeOperation::start) {
     restore_disk(action.disk);
-    run_after(process_start_latency.draw_latency(environment_.random), [this] {
+    Random& random =
+        generation_ == 0 ? environment_.launch_random : get_random(StreamKind::process);
+    run_after(process_start_latency.draw_latency(random), [this] {
       is_started_ = true;
-      monotonic_epoch_ =
-          environment_.scheduler.get_time() - host_uptime.draw_latency(environment_.random);
+      monotonic_epoch_ = environment_.scheduler.get_time() -
+                         host_uptime.draw_latency(get_random(StreamKind::process));
       start_process();
     });
   } else if (action.operation == NodeOperation::resume) {

@@ -33,6 +33,8 @@ class VirtualNode {
   bool is_started() const { return is_started_; }
   bool is_running() const { return is_started_ && !condition_.is_paused; }
 
+  Random& get_random(StreamKind kind) { return environment_.streams.get_stream({kind, id_}); }
+
   Now get_now() const {
     const GridTime time = environment_.scheduler.get_time();
     return {MonotonicTime(time - monotonic_epoch_), time};

@@ -20,7 +20,7 @@ void VirtualRelay::restore_disk(RestartDisk disk) {
 
 void VirtualRelay::start_process() {
   has_stale_sample_ = false;
-  relay_.emplace(config_, services_, BootId{environment_.random()}, disk_);
+  relay_.emplace(config_, services_, BootId{get_random(StreamKind::process)()}, disk_);
   if (config_.options.has_backup_trip()) {
     const Feeder& feeder = (*environment_.scenario.grid)[config_.feeder];
     auto& layout = environment_.station_buses[feeder.substation];
@@ -77,13 +77,13 @@ void VirtualRelay::perform_output() {
   }
   if (output_.command) {
     // A crash or a pause can fall between the decision and the command.
-    run_after(breaker_command_latency.draw_latency(environment_.random),
+    run_after(breaker_command_latency.draw_latency(get_random(StreamKind::breaker_command)),
               [this, command = *output_.command] {
                 environment_.plant.command_breaker(get_now().grid, command);
               });
   }
   if (!output_.backup_commands.empty()) {
-    run_after(breaker_command_latency.draw_latency(environment_.random),
+    run_after(breaker_command_latency.draw_latency(get_random(StreamKind::breaker_command)),
               [this, commands = output_.backup_commands] {
                 const GridTime now = get_now().grid;
                 for (const BackupCommand& backup : commands) {
@@ -97,7 +97,7 @@ void VirtualRelay::perform_output() {
     concentrators_[output_.report->destination.index].send_report(output_.report->report);
   }
   if (output_.write) {
-    run_after(disk_sync_latency.draw_latency(environment_.random),
+    run_after(disk_sync_latency.draw_latency(get_random(StreamKind::disk)),
               [this, write = std::move(*output_.write)] {
                 apply_write(write, disk_);
                 relay_->handle_write_completion(get_now(), true, output_);
