@@ -12,17 +12,17 @@ void set_membership(std::vector<std::size_t>& sorted_lines, std::size_t line, bo
   }
 }
 
+}  // namespace
+
 Islands find_islands(const Grid& grid, const std::vector<std::size_t>& open_lines) {
   std::vector<Line> closed_lines;
   for (std::size_t line = 0; line < grid.lines.size(); ++line) {
-    if (!std::ranges::binary_search(open_lines, line)) {
+    if (std::ranges::count(open_lines, line) == 0) {
       closed_lines.push_back(grid.lines[line]);
     }
   }
   return {grid.buses.size(), closed_lines};
 }
-
-}  // namespace
 
 NetworkState::NetworkState(const Grid& grid, const PlantSettings& settings)
     : grid_(grid), islands_(grid.buses.size()) {

@@ -7,6 +7,8 @@
 
 namespace zomara {
 
+Islands find_islands(const Grid& grid, const std::vector<std::size_t>& open_lines);
+
 /// The lines and short circuits that events have switched, and the islands that result.
 class NetworkState {
  public:

@@ -16,13 +16,13 @@
 #include "sim/sweep/measurement_draws.hpp"
 #include "sim/sweep/plant_draws.hpp"
 #include "sim/sweep/scripted_profile.hpp"
+#include "sim/sweep/short_circuits_profile.hpp"
+#include "sim/sweep/splits_profile.hpp"
 #include "sim/sweep/stress_profile.hpp"
+#include "sim/sweep/substations_profile.hpp"
 
 namespace zomara {
 namespace {
-
-/// In MW of the built-in grid. The 2 MW above 100 allow for dispatch following the load.
-constexpr double relief_loss_mw = 102;
 
 /// The conditions that the fault budget allows besides failed relays.
 void add_background_conditions(ScenarioDraft& draft, double loss_s) {
@@ -307,6 +307,12 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_fallback(draft);
     case Profile::cut_off:
       return draw_cut_off(draft);
+    case Profile::substations:
+      return draw_substations(draft);
+    case Profile::short_circuits:
+      return draw_short_circuits(draft);
+    case Profile::splits:
+      return draw_splits(draft);
     default:
       return draw_relief(draft, profile);
   }

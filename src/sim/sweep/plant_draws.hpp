@@ -6,6 +6,9 @@
 
 namespace zomara {
 
+/// In MW of the built-in grid. The 2 MW above 100 allow for dispatch following the load.
+inline constexpr double relief_loss_mw = 102;
+
 struct LossDistribution {
   double minimum_mw = 0;
   double maximum_mw = std::numeric_limits<double>::infinity();

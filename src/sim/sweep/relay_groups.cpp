@@ -72,9 +72,11 @@ std::vector<std::string> draw_feeder_groups(ScenarioDraft& draft, std::size_t bu
   return groups;
 }
 
-std::vector<std::string> draw_substation_groups(ScenarioDraft& draft, std::size_t budget) {
-  std::vector<Substation> substations = draft.get_grid().substations;
-  draft.random.shuffle(substations);
+}  // namespace
+
+std::vector<std::string> select_substations(const Grid& grid,
+                                            const std::vector<Substation>& substations) {
+  std::size_t budget = get_fault_budget(grid);
   std::vector<std::string> groups;
   for (const Substation& substation : substations) {
     if (substation.feeders.size() <= budget) {
@@ -84,8 +86,6 @@ std::vector<std::string> draw_substation_groups(ScenarioDraft& draft, std::size_
   }
   return groups;
 }
-
-}  // namespace
 
 std::size_t get_fault_budget(const Grid& grid) { return grid.feeders.size() / 10; }
 
@@ -102,7 +102,9 @@ std::vector<std::string> draw_relay_groups(ScenarioDraft& draft, double cut_mw,
   if (draw < distribution.cheapest_probability + distribution.boundary_probability) {
     return draw_boundary_groups(draft, cut_mw, budget);
   }
-  return draw_substation_groups(draft, budget);
+  std::vector<Substation> substations = draft.get_grid().substations;
+  draft.random.shuffle(substations);
+  return select_substations(draft.get_grid(), substations);
 }
 
 }  // namespace zomara

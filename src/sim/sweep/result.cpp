@@ -40,6 +40,9 @@ std::string format_tag(const ScenarioEvent& event) {
   if (event.type == EventType::sensor_fault) {
     tag += fmt::format(":{}", sensor_state_names.at(to_index(event.state)));
   }
+  if (event.type == EventType::meter_fault) {
+    tag += fmt::format(":{}", meter_state_names.at(to_index(event.meter_state)));
+  }
   if (const std::string& text = event.relays.text; event.is_node_fault() && !text.empty()) {
     tag += ':' + (event.relays.first_rank == 1 ? "cheapest" : text.substr(0, text.find(':')));
   }
@@ -82,7 +85,8 @@ ScenarioResult describe_scenario(Profile profile, const Scenario& scenario) {
                         .mw_scale = scale_mw(*scenario.grid, 1)};
   for (const ScenarioEvent& event : scenario.events) {
     result.tags.insert(format_tag(event));
-    result.line_fault_count += event.type == EventType::voltage_sag ? 1 : 0;
+    result.line_fault_count +=
+        event.type == EventType::voltage_sag || event.type == EventType::short_circuit ? 1 : 0;
   }
   if (scenario.max_relay_lag_ms > 0) {
     result.tags.insert("relay_lag");
