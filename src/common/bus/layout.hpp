@@ -115,6 +115,7 @@ struct BusLayout {
     std::array<std::atomic<std::uint64_t>, max_feeder_count> posted_breaker_bits;  ///< By relay.
   };
   std::array<BackupLane, lane_count> backup_lanes;
+  std::array<std::atomic<std::int64_t>, max_feeder_count> watchdog_times_ns;  ///< See `TripVoter`.
   /// By relay and breaker index, so that each slot has one writer.
   std::array<std::array<SharedSlot<BackupCommand>, max_feeders_per_substation>, max_feeder_count>
       backup_commands;

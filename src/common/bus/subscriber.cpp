@@ -89,6 +89,11 @@ void BusSubscriber::send_backup_commands(std::span<const BackupCommand> commands
   layout_->announce_backup_commands();
 }
 
+void BusSubscriber::reset_watchdog(GridTime now) {
+  layout_->watchdog_times_ns.at(to_index(feeder_))
+      .store(to_nanoseconds(now), std::memory_order_relaxed);
+}
+
 Futex& BusSubscriber::join_wake_group(const WakeGroup& group) {
   wake_tree_ = &layout_->wake_trees.at(to_index(group.wake_class));
   group_index_ = to_index(feeder_);

@@ -37,6 +37,8 @@ class BusSubscriber {
   /// Each of `commands` is for a breaker of the relay's substation.
   void send_backup_commands(std::span<const BackupCommand> commands);
 
+  void reset_watchdog(GridTime now);
+
   /// Returns the futex on which the relay waits from now on. Its count changes with each sample.
   Futex& join_wake_group(const WakeGroup& group);
 

@@ -2,7 +2,8 @@
 
 namespace zomara {
 
-std::optional<BreakerCommand> TripVoter::add_command(GridTime now, const BackupCommand& command) {
+std::optional<BreakerCommand> TripVoter::add_command(GridTime now, const BackupCommand& command,
+                                                     GridTime watchdog_time) {
   if (now > command.expiry) {
     return std::nullopt;
   }
@@ -14,7 +15,11 @@ std::optional<BreakerCommand> TripVoter::add_command(GridTime now, const BackupC
     return vote.relay == command.relay || now - vote.time > vote_lifetime;
   });
   ballot.votes.push_back({command.relay, now});
-  if (ballot.votes.size() < command.quorum || now - ballot.trip_time < repeat_interval) {
+  const bool has_evidence =
+      command.evidence == BackupEvidence::checked_round ||
+      (ballot.votes.size() >= 2 && (command.evidence == BackupEvidence::unchecked_round ||
+                                    now - watchdog_time > watchdog_timeout));
+  if (!has_evidence || now - ballot.trip_time < repeat_interval) {
     return std::nullopt;
   }
   ballot.trip_time = now;

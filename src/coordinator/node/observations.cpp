@@ -101,6 +101,11 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
                                 entry.state != wire::FEEDER_DISARMED &&
                                 fleet[entry.feeder].table_age < table_max_age;
   }
+  if (!state.tables.rows.empty()) {
+    for (const FeederId feeder : list_backup_only_feeders(state.tables.rows.back())) {
+      context.feeders[to_index(feeder)].may_hold_old_table = false;
+    }
+  }
   for (const std::uint32_t feeder : list_blocked_feeders(state.settings, context.now)) {
     context.feeders[feeder].is_blocked = true;
   }

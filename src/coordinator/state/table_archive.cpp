@@ -41,6 +41,17 @@ FeederRow decode_row(std::int32_t encoded) {
           (encoded >> flag_bit_count) / steps_per_mw};
 }
 
+std::vector<FeederId> list_backup_only_feeders(const stored::TableRows& table) {
+  std::vector<FeederId> feeders;
+  auto remaining_ms = table.silent_remaining_ms().begin();
+  for (int index = 0; remaining_ms != table.silent_remaining_ms().end(); ++index) {
+    if (decode_row(table.rows(index)).state == wire::FEEDER_SILENT && *remaining_ms++ == 0) {
+      feeders.push_back(to_id<FeederId>(index));
+    }
+  }
+  return feeders;
+}
+
 std::uint64_t get_last_version(const wire::TableHeader& header) {
   return header.version() + header.orders_size() - 1;
 }

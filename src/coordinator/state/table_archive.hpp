@@ -23,6 +23,9 @@ struct FeederRow {
 std::int32_t encode_row(const FeederRow& row);
 FeederRow decode_row(std::int32_t encoded);
 
+/// The silent feeders whose own relays can no longer act, and that only backup trip opens.
+std::vector<FeederId> list_backup_only_feeders(const stored::TableRows& table);
+
 /// A table takes one version for each of its orders, from `header.version()` to this.
 std::uint64_t get_last_version(const wire::TableHeader& header);
 

@@ -165,14 +165,16 @@ bool must_keep_acting(const PreviousRow& previous, bool has_old_table, GridTime 
   return now - last_armed_time < (has_old_table ? table_max_age : silence_detection_time);
 }
 
-/// Whether a relay of the feeder's substation holds a table and reads the breaker, so can trip it.
-bool has_backup_relay(const Grid& grid, const FleetState& fleet, FeederId feeder, GridTime now) {
-  return fleet[feeder].is_known(now) &&
-         std::ranges::any_of(grid[grid[feeder].substation].feeders, [&](FeederId neighbour) {
-           const FeederStatus& status = fleet[neighbour];
-           return status.is_reporting(now) && status.mode == wire::RELAY_ADAPTIVE &&
-                  (status.alarms & wire::RELAY_ALARM_SENSOR) == 0;
-         });
+/// Whether a healthy relay of the feeder's substation holds a table, or an unheard one still may.
+bool has_backup_relay(const Grid& grid, const FleetState& fleet,
+                      const std::vector<PreviousRow>& previous_rows, FeederId feeder,
+                      GridTime now) {
+  return std::ranges::any_of(grid[grid[feeder].substation].feeders, [&](FeederId neighbour) {
+    const FeederStatus& status = fleet[neighbour];
+    return status.is_reporting(now) ? status.mode == wire::RELAY_ADAPTIVE &&
+                                          (status.alarms & wire::RELAY_ALARM_SENSOR) == 0
+                                    : now < previous_rows[to_index(neighbour)].may_act_until;
+  });
 }
 
 }  // namespace
@@ -207,15 +209,15 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
       may_act_until = now + table_max_age;
       const Duration load_age = status.load_age <= max_load_age ? status.load_age : 0s;
       measured_time = std::min(measured_time, status.report_time - load_age);
-    } else if (can_shed && has_backup_trip_ &&
-               has_backup_relay(*grid_, fleet, to_id<FeederId>(index), now)) {
-      // Its load is an estimate, so it is not armed. Rounds and thresholds count it all the same.
-      row.state = wire::FEEDER_SILENT;
-      may_act_until = now + table_max_age;
     } else if (can_shed && now < may_act_until) {
       row.state = wire::FEEDER_SILENT;
       // The row echoes the newest report, and a relay that is cut off one way still receives it.
       may_act_until = std::max(may_act_until, status.report_time + table_max_age);
+    } else if (can_shed && has_backup_trip_ &&
+               has_backup_relay(*grid_, fleet, previous_rows, to_id<FeederId>(index), now)) {
+      // Its load is an estimate, so it is not armed. Rounds and thresholds count it all the same.
+      row.state = wire::FEEDER_SILENT;
+      may_act_until = now;
     } else if (is_closed && must_keep_acting(previous_rows[index], has_old_table, now)) {
       row.state = wire::FEEDER_SILENT;
     }

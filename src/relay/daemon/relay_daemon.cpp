@@ -238,6 +238,9 @@ class RelayDaemon {
     if (!output_.backup_commands.empty()) {
       bus_.send_backup_commands(output_.backup_commands);
     }
+    if (output_.resets_watchdog) {
+      bus_.reset_watchdog(now.grid);
+    }
     if (output_.report) {
       network_.send_report(now, output_.report->destination, output_.report->report);
     }

@@ -6,8 +6,6 @@
 namespace zomara {
 namespace {
 
-constexpr std::uint32_t min_agreeing_count = 2;
-
 constexpr std::uint64_t get_bit(std::size_t index) { return std::uint64_t{1} << index; }
 
 /// Only its own relay knows when a feeder leaves shadow mode, so any shadowed order counts.
@@ -155,8 +153,9 @@ void BackupTrip::trip_through_rank(Now now, const RankCut& cut,
     if (position && position->rank <= cut.rank &&
         cut.issue_time > neighbour.arming_time + 2 * sample_period &&
         cut.selects(neighbour.feeder, *position, latched.value_or(*position))) {
-      decisions.push_back({index, cut.is_checked ? 1 : min_agreeing_count, *position,
-                           command_trip(now.grid, index, position->version)});
+      decisions.push_back(
+          {index, cut.is_checked ? BackupEvidence::checked_round : BackupEvidence::unchecked_round,
+           *position, command_trip(now.grid, index, position->version)});
     }
   }
   for (CommandedBreaker& breaker : commanded_) {
@@ -167,8 +166,6 @@ void BackupTrip::trip_through_rank(Now now, const RankCut& cut,
 
 void BackupTrip::trip_within_amount(Now now, GridTime onset, double amount_mw,
                                     std::vector<BackupDecision>& decisions) const {
-  // At least half of the relays other than the breaker's own.
-  const auto quorum = std::max<std::uint32_t>(min_agreeing_count, neighbours_.size() / 2);
   for (std::uint64_t mask = get_operable_breakers(); mask != 0; mask &= mask - 1) {
     const std::uint32_t index = std::countr_zero(mask);
     const Neighbour& neighbour = neighbours_[index];
@@ -180,7 +177,7 @@ void BackupTrip::trip_within_amount(Now now, GridTime onset, double amount_mw,
                                    .table_version = position->version,
                                    .operation_count = breakers_[index].operation_count,
                                    .expiry = now.grid + TripControl::command_lifetime};
-      decisions.push_back({index, quorum, *position, {.command = command}});
+      decisions.push_back({index, BackupEvidence::own_estimate, *position, {.command = command}});
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/core/trip_voter.hpp"
 #include "relay/decision/table_latch.hpp"
 #include "relay/decision/trip_control.hpp"
 
@@ -11,7 +12,7 @@ namespace zomara {
 
 struct BackupDecision {
   std::uint32_t breaker_index = 0;
-  std::uint32_t quorum = 1;  ///< See `BackupCommand`.
+  BackupEvidence evidence{};
   ArmedPosition position;
   TripDecision trip;  ///< `BackupTrip` sets only its command.
 };
@@ -55,8 +56,7 @@ class BackupTrip {
   void trip_through_rank(Now now, const RankCut& cut, std::vector<BackupDecision>& decisions);
 
   /// Votes for each feeder that the latched table puts within `amount_mw`, which is from the
-  /// relay's own samples. A breaker needs the votes of half of its neighbours, so it opens on their
-  /// median amount, which no single sensor moves.
+  /// relay's own samples. See `BackupEvidence::own_estimate`.
   void trip_within_amount(Now now, GridTime onset, double amount_mw,
                           std::vector<BackupDecision>& decisions) const;
 

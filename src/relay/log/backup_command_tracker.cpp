@@ -7,7 +7,7 @@ BackupCommand BackupCommandTracker::add_command(Now now, const BackupDecision& d
   Breaker& breaker = breakers_[decision.breaker_index];
   breaker = {{.feeder = command.feeder,
               .relay = relay_,
-              .quorum = decision.quorum,
+              .evidence = decision.evidence,
               .operation_count = command.operation_count,
               .table_version = command.table_version,
               .expiry = command.expiry}};

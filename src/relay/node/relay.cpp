@@ -134,6 +134,8 @@ class Relay::Implementation {
 
     const NodeId destination = get_report_destination(concentrators_, breaker_index_, sample.time);
     output.report = {destination, make_report(now, sample)};
+    output.resets_watchdog = config_.options.backup_trip && output.report->report.is_adaptive &&
+                             output.report->report.protection.is_sample_valid;
     send_status(sample.time, output);
   }
 

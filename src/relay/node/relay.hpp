@@ -25,6 +25,8 @@ struct RelayOutput {
   Outbox messages;  ///< First, because the fleet's round waits for the votes.
   std::optional<BreakerCommand> command;
   std::vector<BackupCommand> backup_commands;
+  /// With backup trip, for a sample on which the relay could decide alone. See `TripVoter`.
+  bool resets_watchdog = false;
   /// Set by `handle_message` alone, for a message to pass on over the station bus.
   std::optional<StationKey> station_key;
   std::optional<OutgoingReport> report;
@@ -36,6 +38,7 @@ struct RelayOutput {
     messages.clear();
     command.reset();
     backup_commands.clear();
+    resets_watchdog = false;
     station_key.reset();
     report.reset();
     write.reset();

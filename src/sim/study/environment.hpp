@@ -30,6 +30,7 @@ struct Environment {
   VirtualStore store{scheduler, streams.get_stream({StreamKind::store}),
                      scenario.server_counts.store_count};
   TripVoter trip_voter;
+  std::vector<GridTime> watchdog_times = std::vector<GridTime>(scenario.grid->feeders.size());
   std::map<SubstationId, std::shared_ptr<StationBusLayout>> station_buses;
   double storm_factor = 1;
 

@@ -82,12 +82,16 @@ void VirtualRelay::perform_output() {
                 environment_.plant.command_breaker(get_now().grid, command);
               });
   }
+  if (output_.resets_watchdog) {
+    environment_.watchdog_times[to_index(config_.feeder)] = get_now().grid;
+  }
   if (!output_.backup_commands.empty()) {
     run_after(breaker_command_latency.draw_latency(get_random(StreamKind::breaker_command)),
               [this, commands = output_.backup_commands] {
                 const GridTime now = get_now().grid;
                 for (const BackupCommand& backup : commands) {
-                  if (const auto command = environment_.trip_voter.add_command(now, backup)) {
+                  if (const auto command = environment_.trip_voter.add_command(
+                          now, backup, environment_.watchdog_times[to_index(backup.feeder)])) {
                     environment_.plant.command_breaker(now, *command);
                   }
                 }

@@ -6,21 +6,35 @@ namespace {
 
 class BackupCommandTest : public BusFixture {
  protected:
-  /// The first two relays of a substation vote for its last breaker, and one of them for another.
+  /// The first two relays of a substation vote for its last breaker and for that of a running
+  /// relay, and one of them for another.
   void send_votes(std::uint32_t first_feeder) {
     const GridTime expiry = publisher->get_now().grid + 1h;
     const FeederId target{first_feeder + std::uint32_t{max_feeders_per_substation} - 1};
+    make_subscriber(first_feeder + 3).reset_watchdog(expiry);
     for (const std::uint32_t relay : {first_feeder, first_feeder + 1}) {
-      std::vector<BackupCommand> commands{{target, FeederId{relay}, 2, 7, TableVersion{5}, expiry}};
+      std::vector<BackupCommand> commands{
+          {target, FeederId{relay}, BackupEvidence::own_estimate, 7, TableVersion{5}, expiry}};
+      commands.push_back({FeederId{first_feeder + 3},
+                          FeederId{relay},
+                          BackupEvidence::own_estimate,
+                          0,
+                          {},
+                          expiry});
       if (relay == first_feeder) {
-        commands.push_back({FeederId{first_feeder + 2}, FeederId{relay}, 2, 0, {}, expiry});
+        commands.push_back({FeederId{first_feeder + 2},
+                            FeederId{relay},
+                            BackupEvidence::own_estimate,
+                            0,
+                            {},
+                            expiry});
       }
       make_subscriber(relay).send_backup_commands(commands);
     }
   }
 };
 
-TEST_F(BackupCommandTest, ReachesARemotePlantOnceItHasItsQuorum) {
+TEST_F(BackupCommandTest, ReachesARemotePlantOnceTwoRelaysAgreeAndItsOwnHasFailed) {
   const BusBridge bridge(nodes.make_config(bridge_id));
   const HostClock clock(nodes.make_config(bridge_id).runtime_directory);
   wait_until([&] { return clock.is_synchronized(); });

@@ -30,6 +30,8 @@ TEST_F(BackupTripCluster, TablesCountAFailedRelaysFeederWhileANeighbourCanTripIt
   run_for(60s);
   EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
   EXPECT_EQ(rows[0].load_mw(), 10);
+  EXPECT_THAT(list_backup_only_feeders(get_leader().get_state().tables.rows.back()),
+              testing::ElementsAre(FeederId{0}));
   EXPECT_LT(now.grid - to_grid_time(header.measured_ns()), 2s);
   feeders[1].is_reporting = feeders[2].is_reporting = false;
   feeders[3].alarms = wire::RELAY_ALARM_SENSOR;

@@ -52,12 +52,12 @@ struct TestSubstation {
 };
 
 TEST(BackupTrip, VotesForTheNeighboursWithinItsAmountAndNeverDecidesAlone) {
-  for (const auto& [size, quorum] : {std::pair{3U, 2U}, {12U, 6U}, {64U, 32U}}) {
+  for (const std::uint32_t size : {3, 64}) {
     const TestSubstation substation(size);
     const std::vector<BackupDecision> decisions = substation.vote_within(20.9);
     ASSERT_EQ(decisions.size(), 1);
     EXPECT_EQ(decisions[0].trip.command.feeder, FeederId{1});
-    EXPECT_EQ(decisions[0].quorum, quorum);
+    EXPECT_EQ(decisions[0].evidence, BackupEvidence::own_estimate);
     EXPECT_EQ(substation.vote_within(1000).size(), size - 1);
     EXPECT_EQ(substation.backup.get_commanded_breakers(), 0);
   }

@@ -82,7 +82,7 @@ TEST_F(BackupTripTest, TripsTheClosedNeighboursThatARoundCovers) {
   EXPECT_THAT(follow_round(make_round(3)), ElementsAre(0));
   const BackupCommand command = backup_commands.at(0);
   EXPECT_EQ(command.relay, FeederId{own_feeder});
-  EXPECT_EQ(command.quorum, 1);
+  EXPECT_EQ(command.evidence, BackupEvidence::checked_round);
   EXPECT_EQ(command.operation_count, 4);
   EXPECT_EQ(command.table_version, TableVersion{version});
   EXPECT_EQ(command.expiry, now.grid + 80ms);
@@ -169,10 +169,23 @@ TEST_F(BackupTripTest, RelayThatCannotCheckARoundNeedsASecondAndWithASensorAlarm
   frequency_hz = std::nan("");
   run_for(sample_period);
   EXPECT_THAT(follow_round(make_round(1)), ElementsAre(0));
-  EXPECT_EQ(backup_commands.at(0).quorum, 2);
+  EXPECT_EQ(backup_commands.at(0).evidence, BackupEvidence::unchecked_round);
   run_for(5s);
   ASSERT_NE(reports.back().report.alarms & wire::RELAY_ALARM_SENSOR, 0);
   EXPECT_THAT(follow_round(make_round(4)), IsEmpty());
+}
+
+TEST_F(BackupTripTest, ResetsItsWatchdogOnlyWithAFreshTableAndAValidSample) {
+  const auto resets_watchdog = [&](double sample_hz) {
+    advance_clock(sample_period);
+    RelayOutput output;
+    relay->handle_sample(now, {now.grid, sample_hz, 1, 2, breakers}, output);
+    return output.resets_watchdog;
+  };
+  EXPECT_FALSE(resets_watchdog(50.001));
+  deliver_table(make_substation_slice());
+  EXPECT_TRUE(resets_watchdog(50.001));
+  EXPECT_FALSE(resets_watchdog(std::nan("")));
 }
 
 TEST_F(BackupTripTest, AssemblesOneTableFromSlicesInEitherOrder) {
