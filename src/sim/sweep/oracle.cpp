@@ -8,6 +8,7 @@
 #include "sim/scenario/plant_schedule.hpp"
 #include "sim/scenario/relay_selection.hpp"
 #include "sim/scenario/scenario_executor.hpp"
+#include "sim/verdict/island_history.hpp"
 #include "sim/verdict/net_deficit.hpp"
 
 namespace zomara {
@@ -36,6 +37,37 @@ std::vector<bool> find_inoperable_feeders(const RunRecord& record, double time_s
   return is_inoperable;
 }
 
+/// The plant of `record`'s run with no relays, on a clock whose epoch is time 0.
+class ScenarioPlant : public Plant {
+ public:
+  ScenarioPlant(const Scenario& scenario, const RunRecord& record)
+      : Plant(*scenario.grid, scenario.plant, GridTime(from_seconds(record.plant_start_s))),
+        end_time_(from_seconds(scenario.duration_s)),
+        record_{.faults = record.faults,
+                .tables = record.tables,
+                .initial_ranking = record.initial_ranking} {
+    const auto selections = select_relays(scenario, record.initial_ranking);
+    for (SchedulePlantEvent& entry : make_plant_schedule(scenario, selections, GridTime())) {
+      schedule_event(entry.time, std::move(entry.event));
+    }
+  }
+
+  bool is_finished() const { return get_time() >= end_time_; }
+
+  /// Advances one sample, and returns the record so far.
+  const RunRecord& advance_record() {
+    advance_sample();
+    append_plant_rows(take_record(), GridTime(), record_);
+    return record_;
+  }
+
+  const RunRecord& get_run_record() const { return record_; }
+
+ private:
+  GridTime end_time_;
+  RunRecord record_;
+};
+
 class Oracle {
  public:
   /// It sheds `loss_share` of the losses plus `switched_load_share` of the lasting load steps.
@@ -43,86 +75,86 @@ class Oracle {
   Oracle(const Scenario& scenario, const RunRecord& record, double switched_load_share,
          double loss_share = 1, std::optional<double> recovery_delay_s = {})
       : scenario_(scenario),
-        record_{.faults = record.faults,
-                .tables = record.tables,
-                .initial_ranking = record.initial_ranking},
         switched_load_share_(switched_load_share),
         loss_share_(loss_share),
         recovery_delay_s_(recovery_delay_s),
-        plant_(*scenario.grid, scenario.plant, GridTime(from_seconds(record.plant_start_s))) {
-    const auto selections = select_relays(scenario, record.initial_ranking);
-    for (SchedulePlantEvent& entry : make_plant_schedule(scenario, selections, GridTime())) {
-      plant_.schedule_event(entry.time, std::move(entry.event));
-    }
-  }
+        plant_(scenario, record) {}
 
   Verdict run_scenario() {
-    while (plant_.get_time() < GridTime(from_seconds(scenario_.duration_s))) {
-      plant_.advance_sample();
-      const std::vector<LossRecord>& losses = plant_.get_record().losses;
-      while (loss_count_ < losses.size() &&
-             losses[loss_count_].time + command_delay < plant_.get_time() + sample_period) {
-        add_loss(losses[loss_count_++]);
+    std::size_t row_count = 0;
+    while (!plant_.is_finished()) {
+      const RunRecord& record = plant_.advance_record();
+      if (const std::size_t count = record.losses.size() + record.islands.size();
+          std::exchange(row_count, count) != count) {
+        incidents_ = group_incidents(scenario_, record);
+        cuts_.resize(incidents_.size());
       }
-      start_recovery();
-      open_feeders(plant_.get_time());  // For load that was added, or a relay that has recovered.
+      for (std::size_t index = 0; index < incidents_.size(); ++index) {
+        advance_cut(incidents_[index], cuts_[index]);
+      }
     }
-    append_plant_rows(plant_.get_record(), GridTime(), record_);
-    return judge_shed(scenario_, record_);
+    return judge_shed(scenario_, plant_.get_run_record());
   }
 
  private:
-  struct Incident {
-    double start_s = 0;
+  /// The oracle's progress in one incident.
+  struct Cut {
+    std::size_t loss_count = 0;  ///< Those that it has acted on.
     double last_loss_s = 0;
     double remaining_mw = 0;    ///< The losses less the load that was commanded to open.
     double recovery_mw = 0;     ///< What the recovery shed will add.
     double last_command_s = 0;  ///< No feeder is commanded after this time.
   };
 
-  void add_loss(const LossRecord& loss) {
-    const double time_s = to_seconds(loss.time.time_since_epoch());
-    if (!incident_ || time_s - incident_->last_loss_s >= loss_recovery_s) {
-      incident_ = Incident{.start_s = time_s};
+  void advance_cut(const RecordedIncident& incident, Cut& cut) {
+    const GridTime now = plant_.get_time();
+    const double time_s = to_seconds(now.time_since_epoch());
+    for (; cut.loss_count < incident.losses.size(); ++cut.loss_count) {
+      const LossRow& loss = incident.losses[cut.loss_count];
+      const GridTime command_time = GridTime(from_seconds(loss.time_s)) + command_delay;
+      if (command_time >= now + sample_period) {
+        break;
+      }
+      cut.last_loss_s = loss.time_s;
+      cut.remaining_mw += loss_share_ * loss.mw;
+      cut.recovery_mw += (max_loss_share - loss_share_) * loss.mw;
+      cut.last_command_s = loss.time_s + max_follow_up_s;
+      open_feeders(incident, cut, command_time);
     }
-    incident_->last_loss_s = time_s;
-    incident_->remaining_mw += loss_share_ * loss.mw;
-    incident_->recovery_mw += (max_loss_share - loss_share_) * loss.mw;
-    incident_->last_command_s = time_s + max_follow_up_s;
-    open_feeders(loss.time + command_delay);
+    if (cut.recovery_mw > 0 && recovery_delay_s_ &&
+        time_s >= cut.last_loss_s + *recovery_delay_s_) {
+      cut.remaining_mw += std::exchange(cut.recovery_mw, 0);
+      cut.last_command_s = std::max(cut.last_command_s, time_s);
+    }
+    if (cut.loss_count > 0) {
+      open_feeders(incident, cut, now);  // For load that was added, or a relay that has recovered.
+    }
   }
 
-  void start_recovery() {
-    const double time_s = to_seconds(plant_.get_time().time_since_epoch());
-    if (incident_ && incident_->recovery_mw > 0 && recovery_delay_s_ &&
-        time_s >= incident_->last_loss_s + *recovery_delay_s_) {
-      incident_->remaining_mw += std::exchange(incident_->recovery_mw, 0);
-      incident_->last_command_s = std::max(incident_->last_command_s, time_s);
-    }
-  }
-
-  void open_feeders(GridTime time) {
+  void open_feeders(const RecordedIncident& incident, Cut& cut, GridTime time) {
     const double time_s = to_seconds(time.time_since_epoch());
-    if (!incident_ || time_s > incident_->last_command_s) {
+    if (time_s > cut.last_command_s || time_s >= incident.end_s) {
       return;
     }
     // It foresees load that will drop, but sheds for added load only after the step.
     const auto get_switched_mw = [&](double until_s) {
-      return get_switched_load_mw(scenario_, incident_->start_s, incident_->last_loss_s, until_s);
+      return get_switched_load_mw(scenario_, incident, cut.last_loss_s, until_s);
     };
     const double switched_mw =
         switched_load_share_ *
         std::min(get_switched_mw(scenario_.duration_s), std::max(0.0, get_switched_mw(time_s)));
-    const std::vector<bool> is_inoperable = find_inoperable_feeders(record_, time_s);
-    for (const FeederId id : record_.initial_ranking) {
+    const RunRecord& record = plant_.get_run_record();
+    const std::vector<bool> is_inoperable = find_inoperable_feeders(record, time_s);
+    for (const FeederId id : record.initial_ranking) {
       const Feeder& feeder = (*scenario_.grid)[id];
       const BreakerState breaker =
           plant_.get_samples()[to_index(id)].breakers[feeder.breaker_index];
       const double mw = plant_.get_feeder_mw(id);
-      const double missing_mw = incident_->remaining_mw + switched_mw;
+      const double missing_mw = cut.remaining_mw + switched_mw;
       if (feeder.is_sheddable && !breaker.is_open && !is_inoperable[to_index(id)] && mw > 0 &&
-          mw - missing_mw < std::min(missing_mw, max_excess_mw) && opened_.insert(id).second) {
-        incident_->remaining_mw -= mw;
+          mw - missing_mw < std::min(missing_mw, max_excess_mw) &&
+          contains_bus(incident.island, feeder.bus) && opened_.insert(id).second) {
+        cut.remaining_mw -= mw;
         plant_.command_breaker(
             time, {.feeder = id, .operation_count = breaker.operation_count, .expiry = time + 1s});
       }
@@ -130,14 +162,13 @@ class Oracle {
   }
 
   const Scenario& scenario_;
-  RunRecord record_;
   double switched_load_share_;
   double loss_share_;
   std::optional<double> recovery_delay_s_;
-  Plant plant_;
+  ScenarioPlant plant_;
   std::set<FeederId> opened_;
-  std::size_t loss_count_ = 0;
-  std::optional<Incident> incident_;
+  std::vector<RecordedIncident> incidents_;  ///< They point into the plant's record.
+  std::vector<Cut> cuts_;                    ///< By incident.
 };
 
 }  // namespace
@@ -173,6 +204,14 @@ Verdict run_oracle(const Scenario& scenario, const RunRecord& record) {
     }
   }
   return best;
+}
+
+RunRecord run_without_shed(const Scenario& scenario, const RunRecord& record) {
+  ScenarioPlant plant(scenario, record);
+  while (!plant.is_finished()) {
+    plant.advance_record();
+  }
+  return plant.get_run_record();
 }
 
 bool has_swing_before_loss(const RunRecord& record) {

@@ -62,8 +62,9 @@ void check_trip_mode(const RecordIndex& run, const BreakerRow& opening, Violatio
     }
     return;
   }
-  const bool is_backstop = run.get_frequency_range(time_s - 1, time_s).min_hz <=
-                           run.scenario.options.minimum_hz + run.scale_hz(backstop_margin_hz);
+  const bool is_backstop =
+      run.get_frequency_range(time_s - 1, time_s, run.get_bus(opening.feeder)).min_hz <=
+      run.scenario.options.minimum_hz + run.scale_hz(backstop_margin_hz);
   if (!is_backstop && !run.may_lack_table(opening.feeder, time_s) &&
       !run.exceeds_server_budget(time_s, time_s)) {
     violations.add_violation("early_fallback",
@@ -72,11 +73,12 @@ void check_trip_mode(const RecordIndex& run, const BreakerRow& opening, Violatio
   }
 }
 
-/// Returns the first interval of `duration_s` in which every substation is below `limit_hz`.
-std::optional<RecordInterval> find_under_frequency(const RunRecord& record, double limit_hz,
-                                                   double duration_s) {
+/// Returns the first interval of `duration_s` in which every substation of `rows` is below
+/// `limit_hz`.
+std::optional<RecordInterval> find_under_frequency(std::span<const FrequencyRow> rows,
+                                                   double limit_hz, double duration_s) {
   double start_s = infinite_s;
-  for (const FrequencyRow& row : record.frequency) {
+  for (const FrequencyRow& row : rows) {
     start_s = row.max_hz < limit_hz ? std::min(start_s, row.time_s) : infinite_s;
     if (row.time_s - start_s >= duration_s) {
       return RecordInterval{start_s, row.time_s};
@@ -90,21 +92,25 @@ bool must_use_stage(const RecordIndex& run, FeederId feeder, const RecordInterva
       run.get_faults(feeder, interval.start_s, interval.end_s), [&](const FaultRow& fault) {
         return fault.type == FaultType::isolate && fault.end_s > interval.end_s;
       });
-  return is_running && run.get_table_outage_s(feeder, interval.start_s, 0) > table_max_age_s &&
+  return is_running && run.islands.is_energized(run.get_bus(feeder), interval.end_s) &&
+         run.get_table_outage_s(feeder, interval.start_s, 0) > table_max_age_s &&
          !run.has_sensor_fault(feeder, interval.start_s, interval.end_s);
 }
 
 void check_fixed_stages(const RecordIndex& run, ViolationList& violations) {
-  std::map<std::pair<double, double>, std::vector<FeederId>> feeders_by_stage;
+  std::map<std::tuple<double, double, BusId>, std::vector<FeederId>> feeders_by_stage;
   for (std::size_t index = 0; index < run.record.fixed_stages.size(); ++index) {
     if (const FixedStageRow& row = run.record.fixed_stages[index]; row.fallback_hz) {
-      feeders_by_stage[{*row.fallback_hz, row.fallback_delay_s}].push_back(to_id<FeederId>(index));
+      const auto feeder = to_id<FeederId>(index);
+      feeders_by_stage[{*row.fallback_hz, row.fallback_delay_s, run.get_bus(feeder)}].push_back(
+          feeder);
     }
   }
   for (const auto& [stage, feeders] : feeders_by_stage) {
-    const auto [threshold_hz, delay_s] = stage;
+    const auto [threshold_hz, delay_s, bus] = stage;
     const std::optional<RecordInterval> interval = find_under_frequency(
-        run.record, threshold_hz - run.scale_hz(stage_margin_hz), delay_s + stage_margin_s);
+        run.islands.get_frequency(bus), threshold_hz - run.scale_hz(stage_margin_hz),
+        delay_s + stage_margin_s);
     for (const FeederId feeder : feeders) {
       if (interval && must_use_stage(run, feeder, *interval) &&
           !run.is_open(feeder, interval->end_s + breaker_allowance_s)) {

@@ -23,8 +23,8 @@ double get_spare_mw(const FrequencyRow& row, double share) {
 }
 
 /// The pickup for which generation certainly had headroom throughout the interval.
-double get_restorable_mw(const RecordIndex& run, double start_s, double end_s) {
-  const auto rows = run.get_frequency(start_s - telemetry_lag_s, end_s);
+double get_restorable_mw(const RecordIndex& run, BusId bus, double start_s, double end_s) {
+  const auto rows = run.get_frequency(start_s - telemetry_lag_s, end_s, bus);
   double restorable_mw = rows.empty() ? 0 : std::numeric_limits<double>::infinity();
   for (const FrequencyRow& row : rows) {
     restorable_mw = std::min(restorable_mw, get_spare_mw(row, reserve_share + margin_share));
@@ -50,15 +50,19 @@ bool can_restore_each(const BreakerRows& openings, double restorable_mw) {
 }
 
 void check_refusal(const RecordIndex& run, const CommandRow& request, ViolationList& violations) {
-  // The pickup of a recent step counts twice until telemetry shows all of it.
-  double restorable_mw = get_restorable_mw(run, request.sent_s, request.received_s);
-  restorable_mw -=
-      pickup_factor * run.get_closed_mw(request.sent_s - telemetry_lag_s, request.received_s);
-  if (can_restore_each(list_unrestored(run, request, request.received_s), restorable_mw)) {
-    violations.add_violation(
-        "wrong_no_headroom",
-        "restore at {:.2f} s was refused (no_headroom) with {:.1f} MW above the spinning reserve",
-        request.sent_s, restorable_mw);
+  for (const BreakerRows& openings :
+       run.group_by_island(list_unrestored(run, request, request.received_s), request.sent_s)) {
+    const BusId bus = run.get_bus(openings.front()->feeder);
+    // The pickup of a recent step counts twice until telemetry shows all of it.
+    const double restorable_mw = get_restorable_mw(run, bus, request.sent_s, request.received_s) -
+                                 pickup_factor * run.get_closed_mw(request.sent_s - telemetry_lag_s,
+                                                                   request.received_s, bus);
+    if (can_restore_each(openings, restorable_mw)) {
+      violations.add_violation(
+          "wrong_no_headroom",
+          "restore at {:.2f} s was refused (no_headroom) with {:.1f} MW above the spinning reserve",
+          request.sent_s, restorable_mw);
+    }
   }
 }
 
@@ -85,30 +89,35 @@ void check_completion(const RecordIndex& run, const CommandRow& request,
   });
   if (is_stopped || end_s > run.scenario.duration_s ||
       run.exceeds_server_budget(request.sent_s, end_s) ||
-      !run.is_steady(request.sent_s, end_s, -band_margin_hz) ||
-      !run.is_steady(end_s - max_step_interval_s / 2, end_s, step_band_margin_hz) ||
       run.has_unobservable_substation(request.sent_s, end_s)) {
     return;
   }
-  const BreakerRows openings = list_unrestored(run, request, end_s);
-  const auto operable_count = std::ranges::count_if(openings, [&](const BreakerRow* opening) {
-    return !run.has_fault(opening->feeder, opening->time_s, end_s);
-  });
-  const double restorable_mw = get_restorable_mw(run, request.sent_s, end_s);
-  if (operable_count > 0 && can_restore_each(openings, restorable_mw)) {
-    violations.add_violation(
-        "under_restore",
-        "restore at {:.2f} s left {} feeders open with {:.1f} MW above the spinning reserve",
-        request.sent_s, operable_count, restorable_mw);
+  for (const BreakerRows& openings :
+       run.group_by_island(list_unrestored(run, request, end_s), end_s)) {
+    const BusId bus = run.get_bus(openings.front()->feeder);
+    const bool is_steady =
+        run.is_steady(request.sent_s, end_s, -band_margin_hz, bus) &&
+        run.is_steady(end_s - max_step_interval_s / 2, end_s, step_band_margin_hz, bus);
+    const auto operable_count = std::ranges::count_if(openings, [&](const BreakerRow* opening) {
+      return !run.has_fault(opening->feeder, opening->time_s, end_s);
+    });
+    const double restorable_mw = get_restorable_mw(run, bus, request.sent_s, end_s);
+    if (is_steady && operable_count > 0 && can_restore_each(openings, restorable_mw)) {
+      violations.add_violation(
+          "under_restore",
+          "restore at {:.2f} s left {} feeders open with {:.1f} MW above the spinning reserve",
+          request.sent_s, operable_count, restorable_mw);
+    }
   }
 }
 
 /// True if some reading that telemetry may still show had headroom for every closing since then.
 bool keeps_reserve(const RecordIndex& run, const BreakerRow& closing) {
+  const BusId bus = run.get_bus(closing.feeder);
   for (int lag_s = 1; lag_s <= telemetry_lag_s; ++lag_s) {
-    const auto rows = run.get_frequency(closing.time_s - lag_s, closing.time_s);
+    const auto rows = run.get_frequency(closing.time_s - lag_s, closing.time_s, bus);
     if (rows.empty() || rows.front().capacity_mw == 0 ||
-        run.get_closed_mw(rows.front().time_s, closing.time_s) <=
+        run.get_closed_mw(rows.front().time_s, closing.time_s, bus) <=
             get_spare_mw(rows.front(), reserve_share - margin_share)) {
       return true;
     }

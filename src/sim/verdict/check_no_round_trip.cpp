@@ -76,8 +76,9 @@ std::vector<TableVersion> list_held_versions(const RunRecord& record,
   return versions;
 }
 
-void check_cut_off_relays(const RecordIndex& run, const LossRow& loss, TableVersion fleet_version,
-                          ViolationList& violations) {
+void check_cut_off_relays(const RecordIndex& run, const RecordedIncident& incident,
+                          TableVersion fleet_version, ViolationList& violations) {
+  const LossRow& loss = incident.losses.front();
   const double deadline_s = loss.time_s + action_deadline_s;
   const double earliest_isolation_s = get_earliest_isolation_s(run.record, loss.time_s);
   const auto is_recent_isolation = [&](const FaultRow& fault) {
@@ -93,7 +94,8 @@ void check_cut_off_relays(const RecordIndex& run, const LossRow& loss, TableVers
     const auto feeder = to_id<FeederId>(index);
     const std::vector<FaultRow> faults =
         run.get_faults(feeder, loss.time_s - table_max_age_s, deadline_s);
-    if (faults.empty() || !std::ranges::all_of(faults, is_recent_isolation) ||
+    if (faults.empty() || !contains_bus(incident.island, run.get_bus(feeder)) ||
+        !std::ranges::all_of(faults, is_recent_isolation) ||
         run.has_sensor_fault(feeder, loss.time_s, deadline_s) || run.is_open(feeder, deadline_s)) {
       continue;
     }
@@ -119,8 +121,12 @@ void check_no_round_trip(const RecordIndex& run, ViolationList& violations) {
   for (const RecordedIncident& incident : run.incidents) {
     const auto opening =
         std::ranges::find(incident.openings, TripMode::adaptive, &BreakerRow::mode);
-    if (incident.losses.front().mw >= standalone_loss_mw && opening != incident.openings.end()) {
-      check_cut_off_relays(run, incident.losses.front(), (*opening)->table_version, violations);
+    // A table does not say which feeders are within the first 60% of an island's import.
+    const bool is_promised = incident.losses.front().mw >= standalone_loss_mw &&
+                             !incident.starts_with_import &&
+                             incident.end_s > incident.start_s + action_deadline_s;
+    if (is_promised && opening != incident.openings.end()) {
+      check_cut_off_relays(run, incident, (*opening)->table_version, violations);
     }
   }
 }

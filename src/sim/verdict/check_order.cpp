@@ -97,7 +97,10 @@ void check_arming(const RecordIndex& run, const TableCommitRow& table, Violation
       continue;
     }
     const bool was_open = run.has_position(row.feeder, true, start_s - rejoin_time_s, end_s + 0.1);
-    if (!was_open && !run.has_fault(row.feeder, start_s, end_s)) {
+    const bool was_energized =
+        run.islands.is_energized(run.get_bus(row.feeder), start_s - rejoin_time_s) &&
+        run.islands.is_energized(run.get_bus(row.feeder), end_s);
+    if (!was_open && was_energized && !run.has_fault(row.feeder, start_s, end_s)) {
       violations.add_violation("not_armed", "version {} does not arm healthy feeder {}",
                                to_index(table.version), run.get_name(row.feeder));
     }
@@ -125,7 +128,8 @@ void check_openings(const RecordIndex& run, const RecordedIncident& incident,
     }
     const double deadline_s = opening->time_s + get_allowance_s(run.scenario, opening->time_s);
     const double cut_end_s = std::min(deadline_s, incident.get_last_loss_s() + 1);
-    if (run.is_wide_area_down(incident.start_s, cut_end_s)) {
+    if (run.is_wide_area_down(incident.start_s, cut_end_s) ||
+        (incident.is_interrupted && deadline_s > incident.end_s)) {
       continue;
     }
     const double earliest_deadline_s = opening->time_s + min_allowance_s;

@@ -77,12 +77,44 @@ void check_start(const RecordIndex& run, const CommandRow& request, const Breake
   }
 }
 
+/// True if some island of `openings` was steady, and so was each in which the restore started.
+bool is_closing_steady(const RecordIndex& run, const CommandRow& request,
+                       const BreakerRows& openings) {
+  const auto is_closed_soon = [&](const BreakerRow* opening) {
+    return run.is_open(opening->feeder, request.sent_s) &&
+           run.has_position(opening->feeder, false, request.sent_s,
+                            request.sent_s + start_deadline_s);
+  };
+  bool has_steady_island = false;
+  for (const BreakerRows& island : run.group_by_island(openings, request.sent_s)) {
+    if (run.is_steady(request.received_s - steady_hold_s + acceptance_margin_s,
+                      request.sent_s - acceptance_margin_s, band_margin_hz,
+                      run.get_bus(island.front()->feeder))) {
+      has_steady_island = true;
+    } else if (std::ranges::any_of(island, is_closed_soon)) {
+      return false;
+    }
+  }
+  return has_steady_island;
+}
+
+/// True if an island with one of `openings` still open has certainly been steady for long enough.
+bool has_restorable_island(const RecordIndex& run, const CommandRow& request,
+                           BreakerRows openings) {
+  std::erase_if(openings,
+                [&](const BreakerRow* row) { return !run.is_open(row->feeder, request.sent_s); });
+  return std::ranges::any_of(
+      run.group_by_island(openings, request.sent_s), [&](const BreakerRows& island) {
+        return run.is_steady(request.sent_s - steady_hold_s - refusal_margin_s, request.received_s,
+                             -band_margin_hz, run.get_bus(island.front()->feeder));
+      });
+}
+
 /// `openings` are those before `request`, and there is at least one.
 void check_acceptance(const RecordIndex& run, const CommandRow& request,
                       const BreakerRows& openings, ViolationList& violations) {
   const std::string label = fmt::format("restore at {:.2f} s was accepted", request.sent_s);
-  if (!run.is_steady(request.received_s - steady_hold_s + acceptance_margin_s,
-                     request.sent_s - acceptance_margin_s, band_margin_hz)) {
+  if (!is_closing_steady(run, request, openings)) {
     violations.add_violation("not_steady", "{} before frequency had been steady for {} s", label,
                              steady_hold_s);
   }
@@ -123,9 +155,7 @@ bool may_refuse(const RecordIndex& run, const Requests& requests, const CommandR
   }
   return request.reason == "no_headroom" ||
          run.has_unobservable_substation(request.sent_s - refusal_margin_s, request.received_s) ||
-         server_fault_count > 1 ||
-         !run.is_steady(request.sent_s - steady_hold_s - refusal_margin_s, request.received_s,
-                        -band_margin_hz);
+         server_fault_count > 1 || !has_restorable_island(run, request, openings);
 }
 
 void check_request(const RecordIndex& run, const Requests& requests, const CommandRow& request,

@@ -14,7 +14,7 @@ constexpr double sensor_margin_hz = 0.02;
 constexpr double measurement_window_s = 0.04;
 
 /// False if only line faults, small switching and load that has returned precede `time_s`.
-bool may_have_deficit(const RecordIndex& run, double time_s) {
+bool may_have_deficit(const RecordIndex& run, BusId bus, double time_s) {
   double switched_mw = 0;
   for (const ScenarioEvent& event : run.scenario.events) {
     if (event.at_s > time_s) {
@@ -26,18 +26,25 @@ bool may_have_deficit(const RecordIndex& run, double time_s) {
     }
   }
   return (!run.incidents.empty() && run.incidents.front().start_s <= time_s) ||
-         run.get_closed_mw(0, time_s) > 0;
+         run.get_closed_mw(0, time_s, bus) > 0;
 }
 
 bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
   const double time_s = opening.time_s;
-  const bool follows_loss = std::ranges::any_of(run.record.losses, [&](const LossRow& loss) {
+  const BusId bus = run.get_bus(opening.feeder);
+  const auto is_recent = [&](const LossRow& loss) {
     return time_s >= loss.time_s && time_s - loss.time_s <= loss_recovery_s;
-  });
+  };
+  const bool follows_loss =
+      std::ranges::any_of(run.incidents, [&](const RecordedIncident& incident) {
+        return contains_bus(incident.island, bus) &&
+               std::ranges::any_of(incident.losses, is_recent);
+      });
   const bool is_under_frequency =
-      run.get_frequency_range(time_s - 1, time_s).min_hz <
+      run.get_frequency_range(time_s - 1, time_s, bus).min_hz <
       run.scenario.options.steady_minimum_hz + run.scale_hz(sensor_margin_hz);
-  return follows_loss || (is_under_frequency && may_have_deficit(run, time_s));
+  return run.islands.is_energized(bus, opening.command_time_s) &&
+         (follows_loss || (is_under_frequency && may_have_deficit(run, bus, time_s)));
 }
 
 void check_causes(const RecordIndex& run, ViolationList& violations) {
@@ -68,7 +75,8 @@ void check_limits(const RecordIndex& run, const RecordedIncident& incident, bool
   const SystemOptions& options = run.scenario.options;
   const double low_hz = is_fallback ? run.scale_hz(fallback_minimum_hz) : options.minimum_hz;
   const double high_hz = is_fallback ? run.scale_hz(fallback_maximum_hz) : options.maximum_hz;
-  const FrequencyRange range = run.get_frequency_range(incident.start_s, incident.end_s);
+  const FrequencyRange range =
+      run.get_frequency_range(incident.start_s, incident.end_s, incident.get_bus());
   for (const auto& [kind, is_exceeded] : {std::pair("under_frequency", range.min_hz <= low_hz),
                                           std::pair("over_frequency", range.max_hz >= high_hz)}) {
     if (is_exceeded) {
@@ -82,55 +90,96 @@ void check_recovery(const RecordIndex& run, const RecordedIncident& incident,
                     ViolationList& violations) {
   const double start_s = incident.get_last_loss_s() + loss_recovery_s - measurement_window_s;
   const double limit_hz = run.scenario.options.steady_minimum_hz;
-  if (run.get_frequency(start_s, incident.end_s).empty() ||
-      run.get_frequency_range(start_s, incident.end_s).min_hz < limit_hz) {
+  if (run.get_frequency(start_s, incident.end_s, incident.get_bus()).empty() ||
+      run.get_frequency_range(start_s, incident.end_s, incident.get_bus()).min_hz < limit_hz) {
     violations.add_violation("no_recovery",
                              "incident at {:.2f} s: frequency did not hold {:g} Hz from {:.2f} s",
                              incident.start_s, limit_hz, start_s);
   }
 }
 
-/// Returns the total shed before `until_s` if it ever exceeded `deficit_mw`, whose last loss is at
-/// `loss_s`. Added load excuses only the openings that follow it.
+/// An incident's losses until one of them.
+struct PartialDeficit {
+  double last_loss_s = 0;
+  double mw = 0;
+  double repeated_mw = 0;  ///< Not part of `mw`.
+  double optional_mw = 0;  ///< The losses that are too small to need a shed.
+};
+
+/// Returns the total shed before `until_s` if it ever exceeded `deficit`. Added load excuses only
+/// the openings that follow it.
 std::optional<double> find_over_shed_mw(const RecordIndex& run, const RecordedIncident& incident,
-                                        double deficit_mw, double loss_s, double until_s) {
-  const double limit_mw = deficit_mw + get_shed_tolerance_mw(deficit_mw);
+                                        const PartialDeficit& deficit, double until_s) {
+  const bool has_surplus = incident.starts_with_import && deficit.mw <= 0;
+  const double limit_mw = deficit.mw + (has_surplus ? 0 : get_shed_tolerance_mw(deficit.mw));
   double shed_mw = 0;
   for (const BreakerRow* opening : incident.openings) {
     shed_mw += opening->mw;
     if (opening->time_s < until_s && shed_mw > limit_mw &&
-        shed_mw > limit_mw + get_switched_load_mw(run.scenario, incident.start_s, loss_s,
-                                                  opening->time_s)) {
+        shed_mw > limit_mw + deficit.repeated_mw +
+                      get_switched_load_mw(run.scenario, incident, deficit.last_loss_s,
+                                           opening->time_s)) {
       return incident.get_shed_mw(until_s);
     }
   }
   return std::nullopt;
 }
 
+/// Counting repeated losses once may raise the least right amount, and never lowers it.
+double get_min_shed_mw(const RecordIndex& run, const RecordedIncident& incident,
+                       const PartialDeficit& deficit) {
+  if (incident.starts_with_import && deficit.mw < optional_loss_mw) {
+    return std::numeric_limits<double>::lowest();
+  }
+  const double switched_mw = get_switched_load_mw(run.scenario, incident, deficit.last_loss_s);
+  const auto get_limit_mw = [&](double mw, double change_mw) {
+    return mw - get_shed_tolerance_mw(mw) - deficit.optional_mw + std::min(0.0, change_mw);
+  };
+  return std::max(get_limit_mw(deficit.mw + deficit.repeated_mw, switched_mw),
+                  get_limit_mw(deficit.mw, switched_mw + deficit.repeated_mw));
+}
+
 /// An over-shed counts after each loss, and an under-shed only after the last.
 void check_amount(const RecordIndex& run, const RecordedIncident& incident,
                   ViolationList& violations) {
-  double deficit_mw = 0;
-  double optional_mw = 0;
+  PartialDeficit deficit;
   const auto report_amount = [&](std::string_view kind, double shed_mw) {
     violations.add_violation(kind,
                              "incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",
-                             incident.start_s, shed_mw, deficit_mw);
+                             incident.start_s, shed_mw, deficit.mw);
   };
-  for (auto loss = incident.losses.begin(); loss != incident.losses.end(); ++loss) {
-    deficit_mw += loss->mw;
-    optional_mw += loss->mw < optional_loss_mw ? loss->mw : 0;
-    const double until_s = loss + 1 == incident.losses.end() ? incident.end_s : (loss + 1)->time_s;
-    if (const auto shed_mw = find_over_shed_mw(run, incident, deficit_mw, loss->time_s, until_s)) {
+  for (std::size_t index = 0; index < incident.losses.size(); ++index) {
+    const LossRow& loss = incident.losses[index];
+    const bool is_surplus = index == 0 && incident.starts_with_import && loss.mw < 0;
+    deficit.last_loss_s = loss.time_s;
+    deficit.mw += loss.mw - incident.repeated_mw[index];
+    deficit.repeated_mw += incident.repeated_mw[index];
+    deficit.optional_mw += loss.mw < optional_loss_mw && !is_surplus ? loss.mw : 0;
+    const bool is_last = index + 1 == incident.losses.size();
+    const double until_s = is_last ? incident.end_s : incident.losses[index + 1].time_s;
+    if (const auto shed_mw = find_over_shed_mw(run, incident, deficit, until_s)) {
       report_amount("over_shed", *shed_mw);
     }
   }
-  optional_mw -= std::min(
-      0.0, get_switched_load_mw(run.scenario, incident.start_s, incident.get_last_loss_s()));
   const double shed_mw = incident.get_shed_mw(incident.end_s);
-  if (shed_mw - deficit_mw < -get_shed_tolerance_mw(deficit_mw) - optional_mw) {
+  if (!incident.is_interrupted && shed_mw < get_min_shed_mw(run, incident, deficit)) {
     report_amount("under_shed", shed_mw);
   }
+}
+
+std::ptrdiff_t count_energized_losses(const RecordIndex& run) {
+  std::ptrdiff_t count = 0;
+  for (const RecordedIncident& incident : run.incidents) {
+    count += std::ssize(incident.losses) - (incident.starts_with_import ? 1 : 0);
+  }
+  return count;
+}
+
+/// Without the wide area, a small loss may go unanswered. That excuses no opening in a surplus.
+bool is_amount_promised(const RecordIndex& run, const RecordedIncident& incident) {
+  const double loss_mw = incident.deficit_mw + incident.sum_repeated_mw();
+  return loss_mw >= standalone_loss_mw || (incident.starts_with_import && loss_mw <= 0) ||
+         !run.is_wide_area_down(incident.start_s, incident.start_s + 1);
 }
 
 }  // namespace
@@ -143,7 +192,7 @@ void check_shed(const RecordIndex& run, ViolationList& violations) {
                              row_count, duration_s);
   }
   check_causes(run, violations);
-  if (std::ssize(run.record.losses) >
+  if (count_energized_losses(run) >
       std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss)) {
     violations.add_violation(collapse_kind, "a unit tripped on its own protection");
   }
@@ -152,10 +201,10 @@ void check_shed(const RecordIndex& run, ViolationList& violations) {
     violations.set_incident_index(index);
     const bool is_fallback = run.is_fleet_in_fallback(incident);
     check_limits(run, incident, is_fallback, violations);
-    const bool needs_wide_area = incident.deficit_mw < standalone_loss_mw;
-    if (!is_fallback &&
-        !(needs_wide_area && run.is_wide_area_down(incident.start_s, incident.start_s + 1))) {
-      check_recovery(run, incident, violations);
+    if (!is_fallback && is_amount_promised(run, incident)) {
+      if (!incident.is_interrupted) {
+        check_recovery(run, incident, violations);
+      }
       check_amount(run, incident, violations);
     }
   }

@@ -30,8 +30,6 @@ class ViolationList {
   std::optional<std::size_t> incident_index_;
 };
 
-inline constexpr std::string_view false_opening_kind = "false_opening";
-
 // One for each `Promise`, each in its own file.
 void check_injection(const RecordIndex& run, ViolationList& violations);
 void check_shed(const RecordIndex& run, ViolationList& violations);

@@ -61,16 +61,26 @@ OrderInversions measure_inversions(const RecordIndex& run, const RecordedInciden
   return inversions;
 }
 
+std::string describe_island(const Grid& grid, const IslandRow* island) {
+  if (island == nullptr || island->buses.size() == grid.buses.size()) {
+    return {};
+  }
+  return fmt::format("the island of {} ({} of {} buses)", grid[island->buses.front()].name,
+                     island->buses.size(), grid.buses.size());
+}
+
 }  // namespace
 
 IncidentSummary summarize_incident(const RecordIndex& run, const RecordedIncident& incident) {
-  const FrequencyRange range = run.get_frequency_range(incident.start_s, incident.end_s);
+  const FrequencyRange range =
+      run.get_frequency_range(incident.start_s, incident.end_s, incident.get_bus());
   IncidentSummary summary{
       .start_s = incident.start_s,
+      .island = describe_island(run.grid, incident.island),
       .losses = incident.losses,
       .deficit_mw = incident.deficit_mw,
-      .net_deficit_mw = incident.deficit_mw + get_switched_load_mw(run.scenario, incident.start_s,
-                                                                   incident.get_last_loss_s()),
+      .net_deficit_mw = incident.deficit_mw + incident.sum_repeated_mw() +
+                        get_switched_load_mw(run.scenario, incident, incident.get_last_loss_s()),
       .shed_mw = incident.get_shed_mw(incident.end_s),
       .opening_count = static_cast<std::uint32_t>(incident.openings.size()),
       .nadir_hz = range.min_hz,
@@ -80,8 +90,9 @@ IncidentSummary summarize_incident(const RecordIndex& run, const RecordedInciden
       .inversions = measure_inversions(run, incident),
   };
   double deficit_mw = 0;
-  for (const LossRow& loss : incident.losses) {
-    deficit_mw += loss.mw;
+  for (std::size_t index = 0; index < incident.losses.size(); ++index) {
+    const LossRow& loss = incident.losses[index];
+    deficit_mw += loss.mw - incident.repeated_mw[index];
     const double target_mw = std::min(incident.get_shed_mw(loss.time_s) + relief_share * loss.mw,
                                       relief_share * deficit_mw);
     summary.relief_ms.push_back(find_relief_ms(incident, loss, target_mw));

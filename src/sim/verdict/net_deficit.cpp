@@ -3,15 +3,19 @@
 #include <algorithm>
 #include <cmath>
 
+#include "sim/verdict/island_history.hpp"
+
 namespace zomara {
 namespace {
 
 constexpr double switching_window_s = 2;
 
-double sum_load_steps_mw(const Scenario& scenario, double start_s, double end_s) {
+double sum_load_steps_mw(const Scenario& scenario, const IslandRow* island, double start_s,
+                         double end_s) {
   double sum_mw = 0;
   for (const ScenarioEvent& event : scenario.events) {
-    if (event.type == EventType::load_step && start_s <= event.at_s && event.at_s <= end_s) {
+    if (event.type == EventType::load_step && start_s <= event.at_s && event.at_s <= end_s &&
+        contains_bus(island, event.substation)) {
       sum_mw += event.mw;
     }
   }
@@ -20,14 +24,14 @@ double sum_load_steps_mw(const Scenario& scenario, double start_s, double end_s)
 
 }  // namespace
 
-double get_switched_load_mw(const Scenario& scenario, double first_loss_s, double last_loss_s,
-                            double until_s) {
-  const double start_s = first_loss_s - switching_window_s;
+double get_switched_load_mw(const Scenario& scenario, const RecordedIncident& incident,
+                            double last_loss_s, double until_s) {
+  const double start_s = incident.start_s - switching_window_s;
   const double end_s = std::min(last_loss_s + switching_window_s, until_s);
   // A step that is reversed within `loss_recovery_s` of the window is not lasting.
-  const double net_mw =
-      sum_load_steps_mw(scenario, start_s - loss_recovery_s, end_s + loss_recovery_s);
-  const double lasting_mw = std::clamp(sum_load_steps_mw(scenario, start_s, end_s),
+  const double net_mw = sum_load_steps_mw(scenario, incident.island, start_s - loss_recovery_s,
+                                          end_s + loss_recovery_s);
+  const double lasting_mw = std::clamp(sum_load_steps_mw(scenario, incident.island, start_s, end_s),
                                        std::min(0.0, net_mw), std::max(0.0, net_mw));
   return std::abs(lasting_mw) > max_switching_mw ? lasting_mw : 0;
 }

@@ -32,18 +32,12 @@ double get_outage_s(const std::vector<FaultRow>& faults, double time_s, double s
 
 }  // namespace
 
-double RecordedIncident::get_shed_mw(double before_s) const {
-  double shed_mw = 0;
-  for (const BreakerRow* opening : openings) {
-    shed_mw += opening->time_s < before_s ? opening->mw : 0;
-  }
-  return shed_mw;
-}
-
 RecordIndex::RecordIndex(const Scenario& run_scenario, const RunRecord& run_record)
     : scenario(run_scenario),
       record(run_record),
       grid(*scenario.grid),
+      islands(record),
+      incidents(group_incidents(scenario, record)),
       operations_(grid.feeders.size()),
       relay_faults_(grid.feeders.size()),
       selections_(select_relays(scenario, record.initial_ranking)) {
@@ -69,27 +63,20 @@ RecordIndex::RecordIndex(const Scenario& run_scenario, const RunRecord& run_reco
     commit_times_s.push_back(table.committed_s);
   }
   std::ranges::sort(commit_times_s);
-  group_incidents();
 }
 
-void RecordIndex::group_incidents() {
-  for (const LossRow& loss : record.losses) {
-    if (incidents.empty() || loss.time_s - incidents.back().get_last_loss_s() >= loss_recovery_s) {
-      if (!incidents.empty()) {
-        incidents.back().end_s = loss.time_s;
-      }
-      incidents.push_back({.start_s = loss.time_s});
-    }
-    incidents.back().losses.push_back(loss);
-    incidents.back().deficit_mw += loss.mw;
+std::vector<BreakerRows> RecordIndex::group_by_island(const BreakerRows& rows,
+                                                      double time_s) const {
+  std::map<const IslandRow*, BreakerRows> rows_by_island;
+  for (const BreakerRow* row : rows) {
+    rows_by_island[islands.find_island(get_bus(row->feeder), time_s)].push_back(row);
   }
-  for (const BreakerRow* opening : automatic_openings) {
-    const auto next =
-        std::ranges::upper_bound(incidents, opening->time_s, {}, &RecordedIncident::start_s);
-    if (next != incidents.begin()) {
-      std::prev(next)->openings.push_back(opening);
-    }
+  std::vector<BreakerRows> groups;
+  groups.reserve(rows_by_island.size());
+  for (auto& [island, group] : rows_by_island) {
+    groups.push_back(std::move(group));
   }
+  return groups;
 }
 
 bool RecordIndex::is_selected(const ScenarioEvent& event, FeederId feeder) const {
@@ -119,7 +106,11 @@ std::vector<RankedOpenings> RecordIndex::group_adaptive_openings(
   }
   std::vector<RankedOpenings> groups;
   for (const auto& [version, rows] : rows_by_version) {
-    RankedOpenings group{.ranking = get_ranking(version)};
+    RankedOpenings group;
+    std::ranges::copy_if(
+        get_ranking(version), std::back_inserter(group.ranking), [&](const RankingRow& row) {
+          return islands.is_connected(incident.get_bus(), get_bus(row.feeder), incident.start_s);
+        });
     std::vector<std::uint32_t> ranks(grid.feeders.size());
     for (const RankingRow& row : group.ranking) {
       ranks[to_index(row.feeder)] = row.rank;
@@ -148,27 +139,31 @@ std::vector<RecordInterval> RecordIndex::find_gaps(std::vector<double> times_s,
   return gaps;
 }
 
-std::span<const FrequencyRow> RecordIndex::get_frequency(double start_s, double end_s) const {
-  const auto first = std::ranges::lower_bound(record.frequency, start_s, {}, &FrequencyRow::time_s);
-  const auto last = std::ranges::lower_bound(record.frequency, end_s, {}, &FrequencyRow::time_s);
+std::span<const FrequencyRow> RecordIndex::get_frequency(double start_s, double end_s,
+                                                         std::optional<BusId> bus) const {
+  const std::span<const FrequencyRow> rows = islands.get_frequency(bus);
+  const auto first = std::ranges::lower_bound(rows, start_s, {}, &FrequencyRow::time_s);
+  const auto last = std::ranges::lower_bound(rows, end_s, {}, &FrequencyRow::time_s);
   return {first, std::max(first, last)};
 }
 
-FrequencyRange RecordIndex::get_frequency_range(double start_s, double end_s) const {
+FrequencyRange RecordIndex::get_frequency_range(double start_s, double end_s,
+                                                std::optional<BusId> bus) const {
   FrequencyRange range;
-  for (const FrequencyRow& row : get_frequency(start_s, end_s)) {
+  for (const FrequencyRow& row : get_frequency(start_s, end_s, bus)) {
     range.min_hz = std::min(range.min_hz, row.min_hz);
     range.max_hz = std::max(range.max_hz, row.max_hz);
   }
   return range;
 }
 
-bool RecordIndex::is_steady(double start_s, double end_s, double margin_hz) const {
-  const FrequencyRange range = get_frequency_range(start_s, end_s);
+bool RecordIndex::is_steady(double start_s, double end_s, double margin_hz, BusId bus) const {
+  const FrequencyRange range = get_frequency_range(start_s, end_s, bus);
   return range.min_hz >= scenario.options.steady_minimum_hz - scale_hz(margin_hz) &&
          range.max_hz <= scenario.options.steady_maximum_hz + scale_hz(margin_hz) &&
          std::ranges::none_of(automatic_openings, [&](const BreakerRow* opening) {
-           return start_s <= opening->time_s && opening->time_s <= end_s;
+           return start_s <= opening->time_s && opening->time_s <= end_s &&
+                  islands.is_connected(bus, get_bus(opening->feeder), opening->time_s);
          });
 }
 
@@ -186,11 +181,14 @@ bool RecordIndex::has_position(FeederId feeder, bool is_open_position, double st
          });
 }
 
-double RecordIndex::get_closed_mw(double start_s, double end_s) const {
+double RecordIndex::get_closed_mw(double start_s, double end_s, BusId bus) const {
   double closed_mw = 0;
   for (auto row = std::ranges::lower_bound(record.breakers, start_s, {}, &BreakerRow::time_s);
        row != record.breakers.end() && row->time_s <= end_s; ++row) {
-    closed_mw += row->operation == BreakerOperation::close ? row->mw : 0;
+    if (row->operation == BreakerOperation::close &&
+        islands.is_connected(bus, get_bus(row->feeder), row->time_s)) {
+      closed_mw += row->mw;
+    }
   }
   return closed_mw;
 }

@@ -7,10 +7,10 @@
 
 #include "sim/record/run_record.hpp"
 #include "sim/scenario/scenario.hpp"
+#include "sim/verdict/incidents.hpp"
+#include "sim/verdict/island_history.hpp"
 
 namespace zomara {
-
-inline constexpr double infinite_s = std::numeric_limits<double>::infinity();
 
 /// A relay keeps using its table for at least this long after it last heard.
 inline constexpr double table_min_lifetime_s = 25;
@@ -25,20 +25,6 @@ inline constexpr double standalone_loss_mw = 40;
 /// margin either way.
 inline constexpr double band_margin_hz = 0.01;
 
-using BreakerRows = std::vector<const BreakerRow*>;
-
-/// Losses less than 10 s apart, and the automatic openings up to the next incident.
-struct RecordedIncident {
-  double start_s = 0;
-  double end_s = infinite_s;
-  double deficit_mw = 0;
-  std::vector<LossRow> losses;
-  BreakerRows openings;
-
-  double get_last_loss_s() const { return losses.back().time_s; }
-  double get_shed_mw(double before_s) const;
-};
-
 struct RankedOpening {
   const BreakerRow* row = nullptr;
   std::uint32_t rank = 0;  ///< 0 if the ranking lacks the feeder.
@@ -46,7 +32,7 @@ struct RankedOpening {
 
 /// Adaptive openings that name the same version, in time order.
 struct RankedOpenings {
-  std::span<const RankingRow> ranking;
+  std::vector<RankingRow> ranking;  ///< Only the feeders of the incident's island.
   std::vector<RankedOpening> openings;
 };
 
@@ -60,12 +46,16 @@ struct FrequencyRange {
   double max_hz = -std::numeric_limits<double>::infinity();
 };
 
-/// The queries that the checks share. Both arguments must outlive the index.
+/// The queries that the checks share. Both arguments must outlive the index. A query that is given
+/// a `bus` considers only its island.
 class RecordIndex {
  public:
   RecordIndex(const Scenario& run_scenario, const RunRecord& run_record);
 
   const std::string& get_name(FeederId feeder) const { return grid[feeder].name; }
+  BusId get_bus(FeederId feeder) const { return grid[feeder].bus; }
+  /// Returns the rows of each island at `time_s` that has any.
+  std::vector<BreakerRows> group_by_island(const BreakerRows& rows, double time_s) const;
   /// True if `relays` of the scenario's `event` includes `feeder`.
   bool is_selected(const ScenarioEvent& event, FeederId feeder) const;
   const TableCommitRow* find_table(TableVersion version) const;
@@ -81,18 +71,20 @@ class RecordIndex {
   }
 
   /// The rows in [start_s, end_s).
-  std::span<const FrequencyRow> get_frequency(double start_s, double end_s) const;
-  FrequencyRange get_frequency_range(double start_s, double end_s) const;
+  std::span<const FrequencyRow> get_frequency(double start_s, double end_s,
+                                              std::optional<BusId> bus = {}) const;
+  FrequencyRange get_frequency_range(double start_s, double end_s,
+                                     std::optional<BusId> bus = {}) const;
   /// True if frequency is in the steady band, widened by `margin_hz` at 50 Hz, and no feeder opens
   /// automatically.
-  bool is_steady(double start_s, double end_s, double margin_hz) const;
+  bool is_steady(double start_s, double end_s, double margin_hz, BusId bus) const;
 
   const BreakerRows& get_operations(FeederId feeder) const { return operations_[to_index(feeder)]; }
   bool is_open(FeederId feeder, double time_s) const;
   /// True if the breaker had that position at some instant of [start_s, end_s].
   bool has_position(FeederId feeder, bool is_open_position, double start_s, double end_s) const;
   /// The load of the feeders that closed in [start_s, end_s].
-  double get_closed_mw(double start_s, double end_s) const;
+  double get_closed_mw(double start_s, double end_s, BusId bus) const;
   /// True if a `local_switching` event, and not a relay, caused `row`.
   bool is_local_switching(const BreakerRow& row) const;
 
@@ -121,6 +113,7 @@ class RecordIndex {
   const Scenario& scenario;
   const RunRecord& record;
   const Grid& grid;
+  IslandHistory islands;
   BreakerRows openings;
   BreakerRows automatic_openings;
   std::vector<FaultRow> server_faults;
@@ -128,7 +121,6 @@ class RecordIndex {
   std::vector<RecordedIncident> incidents;
 
  private:
-  void group_incidents();
   int count_faulty_servers(Role role, double start_s, double end_s) const;
 
   std::vector<BreakerRows> operations_;              ///< By feeder.

@@ -21,9 +21,15 @@ std::string format_losses(const IncidentSummary& incident) {
   }
   std::string text;
   for (std::size_t index = 0; index < incident.losses.size(); ++index) {
+    const LossRow& loss = incident.losses[index];
     const std::optional<double>& relief_ms = incident.relief_ms[index];
+    const bool is_import = index == 0 && loss.source == import_source;
+    if (is_import && loss.mw <= 0) {
+      text += fmt::format("  surplus {:.1f} MW\n", -loss.mw);
+      continue;
+    }
     text += fmt::format(
-        "  loss    {:.1f} MW, {}\n", incident.losses[index].mw,
+        "  {:<8}{:.1f} MW, {}\n", is_import ? "import" : "loss", loss.mw,
         relief_ms ? fmt::format("relief time {:.0f} ms", *relief_ms) : "less than 90% of it shed");
   }
   return text;
@@ -31,6 +37,9 @@ std::string format_losses(const IncidentSummary& incident) {
 
 std::string format_incident(const IncidentSummary& incident) {
   std::string text = fmt::format("Incident at {:.2f} s", incident.start_s);
+  if (!incident.island.empty()) {
+    text += " in " + incident.island;
+  }
   if (incident.is_fleet_in_fallback) {
     text += ", with every relay on fixed stages";
   } else if (incident.is_wide_area_down) {

@@ -36,6 +36,8 @@ struct Violation {
   std::optional<std::size_t> incident_index;
 };
 
+inline constexpr const char* false_opening_kind = "false_opening";
+
 /// The kind of violation of a run in which a unit's own protection tripped it.
 inline constexpr const char* collapse_kind = "collapse";
 
@@ -50,7 +52,8 @@ struct OrderInversions {
 
 struct IncidentSummary {
   double start_s = 0;
-  std::vector<LossRow> losses;
+  std::string island;                            ///< A description; empty for the whole grid.
+  std::vector<LossRow> losses;                   ///< The first of a new island is its import.
   std::vector<std::optional<double>> relief_ms;  ///< By loss; empty if it was never relieved.
   double deficit_mw = 0;
   double net_deficit_mw = 0;  ///< `deficit_mw` plus the lasting load steps.
