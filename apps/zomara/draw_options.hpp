@@ -7,6 +7,11 @@
 
 namespace zomara {
 
+inline void add_set_option(CLI::App& command, std::vector<std::string>& assignments) {
+  command.add_option("--set", assignments,
+                     "KEY=VALUE for a key of [system], or plant.KEY=VALUE or servers.KEY=VALUE");
+}
+
 /// Adds the options that choose which scenarios to generate. The defaults are the values passed in,
 /// which must outlive `command`.
 inline void add_draw_options(CLI::App& command, SystemUnderTest& system, SweepSettings& settings) {
@@ -29,8 +34,7 @@ inline void add_draw_options(CLI::App& command, SystemUnderTest& system, SweepSe
       ->check(CLI::Range(std::size_t{1}, max_feeder_count));
   command.add_option("--scheme", system.scheme, fmt::format("{}", fmt::join(scheme_names, ", ")))
       ->capture_default_str();
-  command.add_option("--set", system.assignments,
-                     "KEY=VALUE for a key of [system], or plant.KEY=VALUE or servers.KEY=VALUE");
+  add_set_option(command, system.assignments);
 }
 
 }  // namespace zomara

@@ -1,8 +1,10 @@
 #include <fmt/core.h>
 
 #include "command.hpp"
+#include "draw_options.hpp"
 #include "sim/record/record_writer.hpp"
 #include "sim/run_report/run_report.hpp"
+#include "sim/scenario/assignments.hpp"
 #include "sim/study/study.hpp"
 #include "sim/verdict/verdict.hpp"
 #include "simulator_option.hpp"
@@ -14,11 +16,12 @@ struct StudyArguments {
   std::string scenario_path;
   std::string output_directory;
   std::filesystem::path simulator;
+  std::vector<std::string> assignments;
   bool is_verbose = false;
 };
 
 int run_study_command(const StudyArguments& arguments) {
-  Scenario scenario = load_scenario(arguments.scenario_path);
+  Scenario scenario = load_scenario(arguments.scenario_path, arguments.assignments);
   use_simulator(scenario.plant, arguments.simulator);
   const bool has_output = !arguments.output_directory.empty();
   if (has_output) {
@@ -44,6 +47,7 @@ void install_study_command(CLI::App& app, int& exit_code) {
       "study", "Run a scenario in virtual time, repeatably, and check every promise");
   command->add_option("scenario", arguments->scenario_path, "The scenario file")->required();
   command->add_option("-o,--output", arguments->output_directory, "Directory for the run record");
+  add_set_option(*command, arguments->assignments);
   add_simulator_option(*command, arguments->simulator);
   command->add_flag("-v,--verbose", arguments->is_verbose, "Print the coordinators' logs");
   command->callback([arguments, &exit_code] { exit_code = run_study_command(*arguments); });

@@ -44,6 +44,17 @@ std::string format_node(const toml::node& node) {
   return text.str();
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): `check_key_nesting` and toml++ limit the depth.
+void merge_tables(const toml::table& changes, toml::table& table) {
+  for (const auto& [key, node] : changes) {
+    if (node.is_table() && table[key].is_table()) {
+      merge_tables(*node.as_table(), *table[key].as_table());
+    } else {
+      table.insert_or_assign(key, node);
+    }
+  }
+}
+
 }  // namespace
 
 struct TomlTable::State {
@@ -115,6 +126,12 @@ TomlTable TomlTable::parse(std::string_view text, const std::string& file_name) 
 }
 
 bool TomlTable::contains(std::string_view key) const { return state_->table->contains(key); }
+
+std::string TomlTable::format_with(const TomlTable& changes) const {
+  toml::table table = *state_->table;
+  merge_tables(*changes.state_->table, table);
+  return format_node(table) + '\n';
+}
 
 std::vector<std::string> TomlTable::get_keys() const {
   std::vector<std::string> keys;

@@ -29,6 +29,9 @@ class TomlTable {
   bool contains(std::string_view key) const;
   std::vector<std::string> get_keys() const;
 
+  /// Returns the table as TOML, with the values of `changes` in place of its own.
+  std::string format_with(const TomlTable& changes) const;
+
   double get_number(std::string_view key, NumberRange range,
                     std::optional<double> default_value = {}) const;
   std::int64_t get_integer(std::string_view key, IntegerRange range,

@@ -8,6 +8,7 @@
 #include "common/input/system_options.hpp"
 #include "common/input/toml_table.hpp"
 #include "sim/plant/plant.hpp"
+#include "sim/scenario/assignments.hpp"
 #include "sim/sweep/corner_cases_profile.hpp"
 #include "sim/sweep/cut_off_profile.hpp"
 #include "sim/sweep/events_profile.hpp"
@@ -329,14 +330,7 @@ Profile parse_profile(std::string_view name) {
 }
 
 Scenario make_base_scenario(const SystemUnderTest& system) {
-  std::string text;
-  for (const std::string& assignment : system.assignments) {
-    const std::size_t separator = assignment.find('=');
-    if (separator == std::string::npos) {
-      throw InputError("--set must be KEY=VALUE, got \"{}\"", assignment);
-    }
-    text += fmt::format("{}{}\n", assignment.find('.') < separator ? "" : "system.", assignment);
-  }
+  std::string text = format_assignments(system.assignments);
   if (text.find("nominal_hz") == std::string::npos) {
     text += fmt::format("system.nominal_hz = {}\n", read_grid_nominal_hz(system.grid_directory));
   }
