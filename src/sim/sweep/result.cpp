@@ -64,7 +64,63 @@ std::map<std::string, std::string> list_failures(const Verdict& verdict) {
   return failures;
 }
 
+void sum_automatic_openings(const RunRecord& record, ScenarioResult& result) {
+  std::set<std::pair<FeederId, std::uint32_t>> own_openings;
+  for (const LogRow& row : record.log) {
+    if (row.reason && row.reason->rule == "own_bound") {
+      own_openings.emplace(row.feeder, row.operation_count);
+    }
+  }
+  for (const BreakerRow& row : record.breakers) {
+    if (row.operation == BreakerOperation::open && row.mode != TripMode::operator_command) {
+      result.automatic_mw += row.mw;
+      result.own_estimate_mw +=
+          own_openings.contains({row.feeder, row.operation_count}) ? row.mw : 0;
+    }
+  }
+}
+
+/// The promise for a short circuit or line trip with no loss and no split applies only where the
+/// grid keeps its limits with no shed.
+bool is_beyond_ride_through(const Scenario& scenario, const RunRecord& record,
+                            const ScenarioResult& result) {
+  return scenario.plant.has_network_events && record.islands.empty() &&
+         std::ranges::none_of(scenario.events, &ScenarioEvent::is_loss) &&
+         result.baseline_outcomes.at("no_shed") != Outcome::within_limits;
+}
+
+void apply_oracle(const Scenario& scenario, const RunRecord& record, Verdict verdict,
+                  ScenarioResult& result) {
+  const Verdict oracle = run_oracle(scenario, record);
+  result.oracle_failures = list_failures(oracle);
+  bool is_unstable = has_swing_before_loss(record) && is_grid_unstable(scenario);
+  if (is_unstable) {
+    result.oracle_failures["unstable_grid"] = "the machines swing apart with no event";
+  }
+  if (is_beyond_ride_through(scenario, record, result)) {
+    is_unstable = true;
+    result.oracle_failures["unstable_fault"] =
+        "the grid passes its limits with no loss and no shed";
+    std::erase_if(verdict.violations,
+                  [](const Violation& violation) { return violation.kind == false_opening_kind; });
+  }
+  result.is_excluded = is_excluded(verdict, oracle, is_unstable) && !result.is_harmful();
+}
+
 }  // namespace
+
+bool ScenarioResult::is_harmful() const {
+  return std::ranges::any_of(baseline_outcomes,
+                             [&](const auto& entry) { return entry.second < outcome; });
+}
+
+std::string ScenarioResult::describe_harm() const {
+  std::string text(outcome_names.at(to_index(outcome)));
+  for (const auto& [name, baseline] : baseline_outcomes) {
+    text += fmt::format("; {}: {}", name, outcome_names.at(to_index(baseline)));
+  }
+  return text;
+}
 
 bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable) {
   return std::ranges::all_of(verdict.violations, [&](const Violation& violation) {
@@ -102,14 +158,11 @@ ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const Run
   for (const IncidentSummary& summary : verdict.incidents) {
     result.incidents.push_back(make_incident_result(summary, scenario));
   }
+  sum_automatic_openings(record, result);
+  result.outcome = classify_outcome(scenario, record);
   if (std::ranges::count(verdict.violations, Promise::shed, &Violation::promise) > 0) {
-    const Verdict oracle = run_oracle(scenario, record);
-    result.oracle_failures = list_failures(oracle);
-    const bool is_unstable = has_swing_before_loss(record) && is_grid_unstable(scenario);
-    if (is_unstable) {
-      result.oracle_failures["unstable_grid"] = "the machines swing apart with no event";
-    }
-    result.is_excluded = is_excluded(verdict, oracle, is_unstable);
+    result.baseline_outcomes = run_baselines(scenario, record, result.outcome);
+    apply_oracle(scenario, record, verdict, result);
   }
   return result;
 }

@@ -9,6 +9,7 @@
 
 #include "sim/record/run_record.hpp"
 #include "sim/sweep/generator.hpp"
+#include "sim/sweep/harm.hpp"
 #include "sim/verdict/verdict.hpp"
 
 namespace zomara {
@@ -49,11 +50,20 @@ struct ScenarioResult {
   std::map<std::string, std::string> failures;  ///< The first violation of each kind.
   /// The same for the oracle, which runs only if the shed or the frequency failed.
   std::map<std::string, std::string> oracle_failures;
-  bool is_excluded = false;  ///< The oracle's failures explain every failure.
+  bool is_excluded = false;  ///< The oracle's failures explain every failure, and none is harmful.
+  Outcome outcome = Outcome::within_limits;
+  /// Those of `run_baselines`, which runs with the oracle.
+  std::map<std::string, Outcome> baseline_outcomes;
+  double automatic_mw = 0;     ///< Of every automatic opening.
+  double own_estimate_mw = 0;  ///< The part for which the log names the relay's own estimate.
   std::vector<IncidentResult> incidents;
   /// Further samples by name, such as a real run's CPU and memory use.
   std::map<std::string, std::vector<double>> measures;
 
+  /// True if fixed stages, or no shed at all, has a better outcome.
+  bool is_harmful() const;
+  /// For example "collapse; fixed_stages: excursion; no_shed: collapse".
+  std::string describe_harm() const;
   bool is_broken() const { return !failures.empty() && !is_excluded; }
 };
 

@@ -81,9 +81,14 @@ struct Observations {
   std::size_t collapse_count = 0;
   std::size_t avoidable_collapse_count = 0;
   std::size_t avoidable_excursion_count = 0;
+  std::size_t harmful_count = 0;
+  std::size_t harmful_collapse_count = 0;
   std::size_t within_tolerance_count = 0;
   std::size_t line_fault_count = 0;
   std::size_t false_opening_count = 0;
+  std::size_t false_opening_scenario_count = 0;
+  double automatic_mw = 0;
+  double own_estimate_mw = 0;
   double duration_s = 0;
   double deficit_mw = 0;
   double shed_mw = 0;
@@ -98,6 +103,7 @@ struct Observations {
   std::vector<double> unitless_relief_ms;
   std::vector<double> later_relief_ms;
   std::vector<double> relief_or_miss_ms;
+  std::vector<double> unit_relief_or_miss_ms;
   std::vector<double> later_relief_or_miss_ms;
   std::vector<double> order_inversion_ms;
   std::vector<double> skipped_relay_count;
@@ -138,6 +144,9 @@ struct Observations {
         relief_ms.push_back(loss.is_relieved ? loss.relief_ms : infinity);
         (loss.is_unit ? unit_relief_ms : unitless_relief_ms).push_back(relief_ms.back());
         relief_or_miss_ms.push_back(result.is_broken() ? infinity : relief_ms.back());
+        if (loss.is_unit) {
+          unit_relief_or_miss_ms.push_back(relief_or_miss_ms.back());
+        }
         if (&loss != &incident.losses.front()) {
           later_relief_ms.push_back(relief_ms.back());
           later_relief_or_miss_ms.push_back(relief_or_miss_ms.back());
@@ -159,6 +168,11 @@ struct Observations {
         exceeds_frequency_limit(result.failures) && !exceeds_frequency_limit(result.oracle_failures)
             ? 1
             : 0;
+    if (result.is_harmful()) {
+      ++harmful_count;
+      harmful_collapse_count += result.outcome == Outcome::collapse ? 1 : 0;
+      add_examples(failures, {{"harmful", result.describe_harm()}}, result.seed);
+    }
     if (result.is_excluded) {
       add_examples(exclusions, result.oracle_failures, result.seed);
       return;
@@ -169,6 +183,9 @@ struct Observations {
     duration_s += result.duration_s;
     line_fault_count += result.line_fault_count;
     false_opening_count += result.false_opening_count;
+    false_opening_scenario_count += result.false_opening_count > 0 ? 1 : 0;
+    automatic_mw += result.automatic_mw;
+    own_estimate_mw += result.own_estimate_mw;
     for (const IncidentResult& incident : result.incidents) {
       add_incident(incident, result);
     }
@@ -212,8 +229,12 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"collapse_count", all.collapse_count},
       {"avoidable_collapse_count", all.avoidable_collapse_count},
       {"avoidable_excursion_count", all.avoidable_excursion_count},
+      {"harmful_count", all.harmful_count},
+      {"harmful_collapse_count", all.harmful_collapse_count},
       {"within_tolerance_percent", 100.0 * all.within_tolerance_count / all.total_rate.count},
       {"false_opening_count", all.false_opening_count},
+      {"false_opening_scenario_count", all.false_opening_scenario_count},
+      {"own_estimate_percent", 100 * all.own_estimate_mw / all.automatic_mw},
       {"simulated_hours", all.duration_s / 3600},
       {"line_fault_count", all.line_fault_count},
       {"incident_count", all.nadir_hz.size()},
@@ -232,6 +253,7 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"unitless_relief_ms", summarize_distribution(all.unitless_relief_ms)},
       {"later_loss_relief_ms", summarize_distribution(all.later_relief_ms)},
       {"relief_or_miss_ms", summarize_distribution(all.relief_or_miss_ms)},
+      {"unit_relief_or_miss_ms", summarize_distribution(all.unit_relief_or_miss_ms)},
       {"later_loss_relief_or_miss_ms", summarize_distribution(all.later_relief_or_miss_ms)},
       {"order_inversion_ms", summarize_distribution(all.order_inversion_ms)},
       {"skipped_relay_count", summarize_distribution(all.skipped_relay_count)},

@@ -70,7 +70,11 @@ void run_sweep(const Scenario& base, const SweepSettings& settings,
 
 void save_failure(const std::filesystem::path& directory, const Scenario& scenario,
                   const ScenarioResult& result) {
-  for (const auto& [kind, message] : result.failures) {
+  std::map<std::string, std::string> failures = result.failures;
+  if (result.is_harmful()) {
+    failures["harmful"] = result.describe_harm();
+  }
+  for (const auto& [kind, message] : failures) {
     const std::filesystem::path kind_directory =
         directory / (result.is_excluded ? "excluded" : kind);
     create_directories(kind_directory);

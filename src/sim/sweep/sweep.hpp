@@ -28,7 +28,8 @@ void run_sweep(const Scenario& base, const SweepSettings& settings,
                const ResultHandler& handle_result);
 
 /// Writes the scenario to `directory`/KIND/PROFILE-SEED.toml for each kind of failure. KIND is
-/// "excluded" for a scenario that the oracle could not save.
+/// "excluded" for a scenario that the oracle could not save. A harmful one is also saved under
+/// "harmful".
 void save_failure(const std::filesystem::path& directory, const Scenario& scenario,
                   const ScenarioResult& result);
 
