@@ -53,7 +53,8 @@ std::set<std::string> describe_startup_peers(const NodeConfig& config) {
   for (const Peer& peer : config.peers) {
     const bool is_local = peer.host_index == config.self.host_index;
     const bool is_local_relay = is_local && peer.id.role == Role::relay;
-    if ((role == Role::coordinator && peer.id.role == role) || (has_devices && is_local_relay)) {
+    if ((role == Role::coordinator && peer.id.role == role) ||
+        (has_devices && (is_local_relay || (is_local && peer.id.role == Role::meter)))) {
       facts.insert(to_string(peer.id) + '=' + to_string(peer.get_endpoint()));
     } else if (role == Role::plant && (is_local_relay || !is_local)) {
       facts.emplace(is_local ? "local relays" : "remote hosts");

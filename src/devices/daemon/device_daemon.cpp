@@ -21,6 +21,7 @@
 #include "devices/daemon/gateway_lock.hpp"
 #include "devices/daemon/protocols.hpp"
 #include "devices/daemon/sample_publisher.hpp"
+#include "devices/daemon/unit_publisher.hpp"
 #include "devices/points/host_points.hpp"
 
 namespace zomara {
@@ -35,7 +36,7 @@ constexpr Duration max_announcement_delay = 500us;
 /// Concentrators reject a report from a host whose sample clock leads theirs by 200 ms.
 constexpr Duration max_clock_error = 50ms;
 
-std::vector<FeederPoints> load_host_points(const NodeConfig& config, const Grid& grid) {
+PointRows load_host_points(const NodeConfig& config, const Grid& grid) {
   std::vector<NodeId> nodes;
   for (const Peer& peer : config.peers) {
     if (peer.host_index == config.self.host_index) {
@@ -43,7 +44,11 @@ std::vector<FeederPoints> load_host_points(const NodeConfig& config, const Grid&
     }
   }
   const std::filesystem::path path = config.grid_directory / point_map_file_name;
-  return select_host_points(parse_point_map(read_file(path), path, grid), nodes);
+  PointRows rows{parse_point_map(read_file(path), path, grid)};
+  if (const auto unit_path = config.grid_directory / unit_point_map_file_name; exists(unit_path)) {
+    rows.units = parse_unit_point_map(read_file(unit_path), unit_path, grid);
+  }
+  return select_host_points(rows, nodes);
 }
 
 std::map<FeederId, double> list_peak_loads(const Grid& grid, const std::vector<FeederId>& feeders) {
@@ -56,10 +61,10 @@ std::map<FeederId, double> list_peak_loads(const Grid& grid, const std::vector<F
 
 class DeviceDaemon {
  public:
-  DeviceDaemon(const NodeConfig& config, const Grid& grid, const std::vector<FeederPoints>& rows,
-               UtcClock& clock, CoordinatorLink& link)
+  DeviceDaemon(const NodeConfig& config, const Grid& grid, const PointRows& rows, UtcClock& clock,
+               CoordinatorLink& link)
       : config_(config),
-        feeders_(list_feeders(rows)),
+        feeders_(list_feeders(rows.feeders)),
         clock_(clock),
         link_(link),
         bank_(config.data_directory, list_peak_loads(grid, feeders_)) {
@@ -69,7 +74,7 @@ class DeviceDaemon {
     }
     inherit_breaker_states(*layout_, clock_.get_now().grid, bank_);
     const std::vector<QueuedCommand> commands = inherit_commands();
-    for (const auto& [address, group] : group_points(rows, &FeederPoints::breaker_device)) {
+    for (const auto& [address, group] : group_points(rows.feeders, &FeederPoints::breaker_device)) {
       BreakerGroup& device = devices_.emplace_back(
           grid, [&clock] { return clock.get_now().grid; }, bank_,
           std::bind_front(make_breaker_driver, group));
@@ -81,11 +86,9 @@ class DeviceDaemon {
       device_by_feeder_.at(queued.command.feeder)->queue_command(queued);
     }
     const GridTime now = clock_.get_now().grid;
-    for (const auto& [address, group] : group_points(rows, &FeederPoints::stream)) {
+    for (const auto& [address, group] : group_by_stream(rows)) {
       streams_.push_back(
-          make_telemetry_source(group, config, context_, clock_,
-                                std::bind_front(&DeviceDaemon::publish_sample, this,
-                                                publisher_.add_stream(list_feeders(group), now))));
+          make_telemetry_source(group, config, context_, clock_, make_sample_handler(group, now)));
     }
   }
 
@@ -99,6 +102,7 @@ class DeviceDaemon {
       const Now now = clock_.get_now();
       clock_.slew_clock();
       std::ranges::for_each(streams_, &TelemetrySource::maintain_connection);
+      unit_publisher_.fill_missing_samples(now.grid);
       publisher_.fill_missing_samples(now.grid);
       publisher_.announce_samples();
       link_.receive_confirmations(now, bank_);
@@ -132,6 +136,22 @@ class DeviceDaemon {
       }
     }
     return commands;
+  }
+
+  TelemetrySource::SampleHandler make_sample_handler(const PointRows& rows, GridTime now) {
+    // The announcement to relays must not wait for a stream that has only units.
+    const std::optional<std::size_t> feeder_stream_index =
+        rows.feeders.empty()
+            ? std::nullopt
+            : std::optional(publisher_.add_stream(list_feeders(rows.feeders), now));
+    return [this, feeder_stream_index,
+            unit_stream_index =
+                unit_publisher_.add_stream(rows.units, now)](const StreamSample& sample) {
+      unit_publisher_.publish_sample(unit_stream_index, sample);
+      if (feeder_stream_index) {
+        publish_sample(*feeder_stream_index, sample);
+      }
+    };
   }
 
   void publish_sample(std::size_t stream_index, const StreamSample& sample) {
@@ -215,6 +235,7 @@ class DeviceDaemon {
   ClockResetTimer clock_reset_timer_;
   CoordinatorLink& link_;
   BreakerBank bank_;
+  UnitPublisher unit_publisher_{config_.runtime_directory};
   SamplePublisher publisher_{*layout_, bank_};
   std::deque<BreakerGroup> devices_;
   std::map<FeederId, BreakerGroup*> device_by_feeder_;
@@ -242,7 +263,7 @@ bool wait_for_lock(GatewayLock& lock, const UtcClock& clock, CoordinatorLink& li
 
 void serve_devices(const NodeConfig& config) {
   const Grid grid = load_grid(config.grid_directory, config.relay_count);
-  const std::vector<FeederPoints> rows = load_host_points(config, grid);
+  const PointRows rows = load_host_points(config, grid);
   UtcClock clock(config.runtime_directory);
   CoordinatorLink link(config, clock.get_now().grid);
   GatewayLock lock(config.runtime_directory);

@@ -11,9 +11,8 @@ std::unique_ptr<BreakerDriver> make_breaker_driver(const std::vector<FeederPoint
 }
 
 std::unique_ptr<TelemetrySource> make_telemetry_source(
-    const std::vector<FeederPoints>& rows, const NodeConfig& config,
-    boost::asio::io_context& context, const UtcClock& clock,
-    TelemetrySource::SampleHandler handle_sample) {
+    const PointRows& rows, const NodeConfig& config, boost::asio::io_context& context,
+    const UtcClock& clock, TelemetrySource::SampleHandler handle_sample) {
   return std::make_unique<StreamClient>(context, clock,
                                         StreamSession(rows, config.options, clock.get_now().grid),
                                         config.runtime_directory, std::move(handle_sample));

@@ -7,7 +7,7 @@
 #include "common/config/node_config.hpp"
 #include "devices/breakers/breaker_driver.hpp"
 #include "devices/daemon/utc_clock.hpp"
-#include "devices/points/point_map.hpp"
+#include "devices/points/host_points.hpp"
 #include "devices/streams/telemetry_source.hpp"
 
 // The only part of the gateway that selects a protocol.
@@ -20,8 +20,7 @@ std::unique_ptr<BreakerDriver> make_breaker_driver(const std::vector<FeederPoint
 
 /// Every row of `rows` names the same `stream`.
 std::unique_ptr<TelemetrySource> make_telemetry_source(
-    const std::vector<FeederPoints>& rows, const NodeConfig& config,
-    boost::asio::io_context& context, const UtcClock& clock,
-    TelemetrySource::SampleHandler handle_sample);
+    const PointRows& rows, const NodeConfig& config, boost::asio::io_context& context,
+    const UtcClock& clock, TelemetrySource::SampleHandler handle_sample);
 
 }  // namespace zomara

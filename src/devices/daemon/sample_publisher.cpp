@@ -46,8 +46,7 @@ void SamplePublisher::write_readings(Stream& stream, const StreamSample& sample,
 }
 
 void SamplePublisher::fill_missing_samples(GridTime now) {
-  // An interpolated sample needs a frame that is stamped up to one sample period after it.
-  const GridTime overdue_time = floor_to_sample(now - max_frame_age - sample_period);
+  const GridTime overdue_time = get_overdue_time(now);
   for (Stream& stream : streams_) {
     if (stream.received_time < overdue_time) {
       write_readings(stream,

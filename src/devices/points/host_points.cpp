@@ -28,16 +28,29 @@ std::vector<FeederId> list_feeders(const std::vector<FeederPoints>& rows) {
   return feeders;
 }
 
-std::vector<FeederPoints> select_host_points(const std::vector<FeederPoints>& rows,
-                                             const std::vector<NodeId>& nodes) {
+std::map<DeviceAddress, PointRows> group_by_stream(const PointRows& rows) {
+  std::map<DeviceAddress, PointRows> groups;
+  for (const FeederPoints& row : rows.feeders) {
+    groups[row.stream].feeders.push_back(row);
+  }
+  for (const UnitPoints& row : rows.units) {
+    groups[row.stream].units.push_back(row);
+  }
+  return groups;
+}
+
+PointRows select_host_points(const PointRows& rows, const std::vector<NodeId>& nodes) {
   const std::set<NodeId> host_nodes(nodes.begin(), nodes.end());
-  std::vector<FeederPoints> selected;
-  std::ranges::copy_if(rows, std::back_inserter(selected), [&](const FeederPoints& row) {
-    return host_nodes.contains(to_node(row.feeder));
+  PointRows selected;
+  std::ranges::copy_if(
+      rows.feeders, std::back_inserter(selected.feeders),
+      [&](const FeederPoints& row) { return host_nodes.contains(to_node(row.feeder)); });
+  std::ranges::copy_if(rows.units, std::back_inserter(selected.units), [&](const UnitPoints& row) {
+    return host_nodes.contains(to_node(row.unit));
   });
-  const PointGroups streams = group_points(selected, &FeederPoints::stream);
+  const std::map<DeviceAddress, PointRows> streams = group_by_stream(selected);
   const std::size_t count =
-      streams.size() + group_points(selected, &FeederPoints::breaker_device).size();
+      streams.size() + group_points(selected.feeders, &FeederPoints::breaker_device).size();
   if (count > max_connection_count) {
     throw InputError("the host has {} streams and Modbus devices; the limit is {}", count,
                      max_connection_count);

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "devices/points/point_map.hpp"
+#include "devices/points/unit_points.hpp"
 
 namespace zomara {
 
@@ -14,9 +14,16 @@ PointGroups group_points(const std::vector<FeederPoints>& rows,
 
 std::vector<FeederId> list_feeders(const std::vector<FeederPoints>& rows);
 
-/// Returns the rows of the relays among one host's `nodes`. Throws `InputError` if that host cannot
-/// open all of their connections.
-std::vector<FeederPoints> select_host_points(const std::vector<FeederPoints>& rows,
-                                             const std::vector<NodeId>& nodes);
+/// Rows of the two point maps.
+struct PointRows {
+  std::vector<FeederPoints> feeders;
+  std::vector<UnitPoints> units;
+};
+
+std::map<DeviceAddress, PointRows> group_by_stream(const PointRows& rows);
+
+/// Returns the rows of the relays and meters among one host's `nodes`. Throws `InputError` if that
+/// host cannot open all of their connections.
+PointRows select_host_points(const PointRows& rows, const std::vector<NodeId>& nodes);
 
 }  // namespace zomara

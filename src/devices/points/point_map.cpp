@@ -1,7 +1,5 @@
 #include "devices/points/point_map.hpp"
 
-#include <arpa/inet.h>
-
 #include <algorithm>
 #include <array>
 #include <map>
@@ -9,8 +7,7 @@
 
 #include "common/core/error.hpp"
 #include "common/core/feeder_names.hpp"
-#include "common/input/csv_table.hpp"
-#include "common/synchrophasor/framing.hpp"
+#include "devices/points/point_cells.hpp"
 
 namespace zomara {
 namespace {
@@ -18,55 +15,21 @@ namespace {
 /// Indexed by `ModbusTable`.
 constexpr std::array<std::string_view, 4> table_names = {"coil", "discrete", "holding", "input"};
 
-/// Returns 0 for a group that did not match.
-int get_group_integer(const std::smatch& match, int index) {
-  return match[index].matched ? std::stoi(match[index]) : 0;
-}
-
-bool is_valid_id(std::string_view scheme, int id) {
-  return scheme == "modbus" ? id <= 247 || id == 255 : id >= 1 && id <= 65534;
-}
-
-DeviceAddress read_address(const CsvRow& row, std::string_view column, bool is_modbus) {
-  static const std::regex pattern(
-      R"((tcp|udp|modbus)://([\d.]+):(\d{1,5})/(\d{1,5})(?:\?local_port=(\d{1,5}))?)");
-  const std::string text = to_lower_case(row.get_text(column));
-  std::smatch match;
-  in_addr address{};
-  if (std::regex_match(text, match, pattern) &&
-      ::inet_pton(AF_INET, match.str(2).c_str(), &address) == 1) {
-    const std::string scheme = match[1];
-    const int port = get_group_integer(match, 3);
-    const int id = get_group_integer(match, 4);
-    const int local_port = get_group_integer(match, 5);
-    if ((scheme == "modbus") == is_modbus && port >= 1 && std::max(port, local_port) <= 65535 &&
-        is_valid_id(scheme, id) && (local_port == 0 || scheme == "udp")) {
-      return {scheme, match[2], static_cast<std::uint16_t>(port), static_cast<std::uint16_t>(id),
-              static_cast<std::uint16_t>(local_port)};
-    }
-  }
-  row.throw_error(
-      fmt::format("{} must be {}, got \"{}\"", column,
-                  is_modbus ? "modbus://IPV4:PORT/UNIT with a unit of 0 to 247 or 255"
-                            : "tcp://IPV4:PORT/IDCODE or udp://IPV4:PORT/IDCODE[?local_port=PORT]",
-                  row.get_text(column)));
-}
-
 /// `other_values` begins the list of valid values in an error.
 ModbusPoint read_point(const CsvRow& row, std::string_view column,
                        std::string_view other_values = {}) {
   static const std::regex pattern(R"((coil|discrete|holding|input):(\d{1,5})(?::(\d|1[0-5]))?)");
   const std::string text = to_lower_case(row.get_text(column));
   std::smatch match;
-  if (std::regex_match(text, match, pattern) && get_group_integer(match, 2) <= 65535) {
+  if (std::regex_match(text, match, pattern) && std::stoi(match[2]) <= 65535) {
     ModbusPoint point{
         to_id<ModbusTable>(std::ranges::find(table_names, match.str(1)) - table_names.begin()),
-        static_cast<std::uint16_t>(get_group_integer(match, 2))};
+        static_cast<std::uint16_t>(std::stoi(match[2]))};
     if (!match[3].matched) {
       return point;
     }
     if (point.table >= ModbusTable::holding) {
-      point.mask = 1 << get_group_integer(match, 3);
+      point.mask = 1 << std::stoi(match[3]);
       return point;
     }
   }
@@ -74,17 +37,6 @@ ModbusPoint read_point(const CsvRow& row, std::string_view column,
       fmt::format("{} must be {}coil:ADDRESS, discrete:ADDRESS, holding:ADDRESS[:BIT] or "
                   "input:ADDRESS[:BIT], got \"{}\"",
                   column, other_values, row.get_text(column)));
-}
-
-std::string read_pmu_name(const CsvRow& row, std::string_view column) {
-  const std::string& name = row.get_text(column);
-  if (name.size() > phasor_name_size ||
-      std::ranges::any_of(name, [](unsigned char byte) { return byte > '~'; })) {
-    row.throw_error(
-        fmt::format("{} must be at most {} ASCII characters, as in a CFG-2 frame, got \"{}\"",
-                    column, phasor_name_size, name));
-  }
-  return name;
 }
 
 MeasurementPoints read_measurement_points(const CsvRow& row) {
@@ -209,11 +161,7 @@ std::vector<FeederPoints> parse_point_map(std::string_view text, const std::stri
     rows.push_back({feeder, read_address(row, "stream", false), read_measurement_points(row),
                     read_address(row, "breaker_device", true),
                     read_breaker_points(row, grid[feeder].is_sheddable)});
-    for (const std::string& name : list_exclusive_resources(row, rows.back(), grid)) {
-      if (const auto [entry, is_new] = resource_lines.emplace(name, row.line); !is_new) {
-        row.throw_error(fmt::format("{} is already used on line {}", name, entry->second));
-      }
-    }
+    claim_resources(row, list_exclusive_resources(row, rows.back(), grid), resource_lines);
   }
   for (const Feeder& feeder : grid.feeders) {
     if (!feeder.is_retired && !resource_lines.contains("feeder " + feeder.name)) {

@@ -47,16 +47,28 @@ StationLayout read_station(FieldReader& reader, std::size_t& offset) {
   station.has_float_frequency = (format & float_frequency) != 0;
   offset += 2 * get_value_size(station.has_float_frequency);  // FREQ and DFREQ
   add_channels(analog_count, (format & float_analogs) != 0, 1);
-  offset += digital_count * sizeof(std::uint16_t);
+  for (std::size_t word = 0; word < digital_count; ++word, offset += sizeof(std::uint16_t)) {
+    // The names start at the least significant bit.
+    for (std::size_t bit = 0; bit < names_per_digital_word; ++bit) {
+      station.inputs.push_back({read_name(reader), offset, static_cast<std::uint16_t>(1U << bit)});
+    }
+  }
+  station.size = offset - station.status_offset;
 
-  reader.read_bytes(digital_count * names_per_digital_word * phasor_name_size);
   for (std::size_t index = 0; index < phasor_count; ++index) {
     ChannelLayout& channel = station.channels[index];
     const auto unit = reader.read_integer<std::uint32_t>();
     channel.kind = unit >> 24 == 0 ? ChannelKind::voltage : ChannelKind::current;
     channel.scale = channel.is_float ? 1 : (unit & low_24_bits) * 1e-5;
   }
-  reader.read_bytes((analog_count + digital_count) * sizeof(std::uint32_t));  // ANUNIT, DIGUNIT
+  reader.read_bytes(analog_count * sizeof(std::uint32_t));  // ANUNIT
+  for (auto input = station.inputs.begin(); input != station.inputs.end();) {
+    reader.read_integer<std::uint16_t>();  // DIGUNIT has the normal states, then the valid inputs.
+    const auto valid_mask = reader.read_integer<std::uint16_t>();
+    for (std::size_t bit = 0; bit < names_per_digital_word; ++bit, ++input) {
+      input->is_valid = (valid_mask & input->mask) != 0;
+    }
+  }
   station.nominal_hz = (reader.read_integer<std::uint16_t>() & 1) != 0 ? 50 : 60;
   reader.read_integer<std::uint16_t>();  // CFGCNT
   return station;

@@ -19,13 +19,23 @@ struct ChannelLayout {
   double scale = 1;  ///< Volts or amperes for each count of an integer phasor.
 };
 
+/// One bit of a digital status word.
+struct DigitalLayout {
+  std::string name;
+  std::size_t offset = 0;
+  std::uint16_t mask = 0;
+  bool is_valid = false;  ///< DIGUNIT lists it among the inputs in use.
+};
+
 struct StationLayout {
   std::string name;
   std::size_t status_offset = 0;
+  std::size_t size = 0;  ///< Of its block, which starts at `status_offset`.
   std::size_t frequency_offset = 0;
   bool has_float_frequency = false;
   double nominal_hz = 0;
   std::vector<ChannelLayout> channels;
+  std::vector<DigitalLayout> inputs;
 };
 
 /// The layout of a stream's data frames.

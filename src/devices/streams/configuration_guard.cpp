@@ -9,7 +9,6 @@
 namespace zomara {
 namespace {
 
-constexpr Duration min_restart_time = 2s;
 /// The tolerance of a shed.
 constexpr double max_scale_error = 0.1;
 /// Loads swing by 30% within two minutes.

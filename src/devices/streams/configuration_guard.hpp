@@ -12,6 +12,9 @@ namespace zomara {
 /// ignores requests and repeats that frame only once a minute, so each doubt blinds its feeders.
 class ConfigurationGuard {
  public:
+  /// A PMU may have restarted during a silence of this length.
+  static constexpr Duration min_restart_time = 2s;
+
   enum class FlagResult : std::uint8_t {
     unchanged,
     announced,  ///< The configuration is valid, but may not be by the time a successor starts.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/core/time.hpp"
+#include "common/core/unit_sample.hpp"
 
 namespace zomara {
 
@@ -22,10 +23,11 @@ struct Measurement {
   bool is_valid() const { return std::isfinite(frequency_hz + voltage_pu + load_mw); }
 };
 
-/// The measurements of one stream's feeders, in the order of their points.
+/// The measurements of one stream's feeders and units, in the order of their points.
 struct StreamSample {
   GridTime time;
   std::vector<Measurement> measurements;
+  std::vector<UnitSample> units;
 };
 
 }  // namespace zomara

@@ -47,6 +47,14 @@ StreamSample interpolate_sample(const StreamSample& before, const StreamSample& 
                                    std::lerp(first.load_mw, second.load_mw, share),
                                    first.angle_rad + share * get_angle_change_rad(first, second)});
   }
+  for (std::size_t index = 0; index < after.units.size(); ++index) {
+    const UnitSample& first = before.units[index];
+    const UnitSample& second = after.units[index];
+    // The later status is known as soon as the sample is, and a trip must not wait for the next.
+    sample.units.push_back(
+        {second.status, std::lerp(first.output_mw, second.output_mw, static_cast<float>(share)),
+         std::lerp(first.output_mvar, second.output_mvar, static_cast<float>(share))});
+  }
   return sample;
 }
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include <fmt/format.h>
+
 #include "common/core/error.hpp"
 
 namespace zomara {
@@ -26,13 +28,13 @@ Duration compute_frame_age(StreamTime now, Duration frame_time) {
 
 }  // namespace
 
-StreamSession::StreamSession(const std::vector<FeederPoints>& rows, const SystemOptions& options,
-                             GridTime now)
-    : address_(rows.front().stream),
+StreamSession::StreamSession(const PointRows& rows, const SystemOptions& options, GridTime now)
+    : address_(rows.feeders.empty() ? rows.units.front().stream : rows.feeders.front().stream),
       options_(options),
-      valid_times_(rows.size(), now),
-      guard_(rows.size()) {
-  for (const FeederPoints& row : rows) {
+      valid_times_(rows.feeders.size(), now),
+      guard_(rows.feeders.size()),
+      units_(rows.units, now) {
+  for (const FeederPoints& row : rows.feeders) {
     feeders_.push_back(row.feeder);
     points_.push_back(row.measurement);
   }
@@ -69,7 +71,9 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
     fault_cause_ = fmt::format("a frame has IDCODE {}", frame.stream_id);
   } else if (frame.type == PhasorFrameType::configuration_2) {
     reset_decoder(output);
-    decoder_.emplace(parse_configuration(frame.body), points_, options_);
+    const StreamConfiguration configuration = parse_configuration(frame.body);
+    decoder_.emplace(configuration, points_, options_);
+    units_.set_configuration(now.grid, configuration, options_.nominal_hz);
     guard_.add_configuration(now.grid, frame.body);
     if (address_.local_port != 0) {
       output.configuration_frame =
@@ -87,6 +91,7 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
                                       StreamOutput& output) {
   is_starting_ = false;
   DecodedFrame decoded = decoder_->decode_frame(frame);
+  decoded.configuration_flag_count += units_.track_configuration_flags(frame);
   if (!apply_configuration_flags(decoded.configuration_flag_count, frame.version, output)) {
     reset_decoder(output);
     fault_cause_ = "the configuration changed, and no CFG-2 frame has followed";
@@ -130,7 +135,8 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
       valid_times_[index] = now.grid;
     }
   }
-  resampler_.add_frame({now.grid - age, std::move(decoded.measurements)},
+  resampler_.add_frame({now.grid - age, std::move(decoded.measurements),
+                        units_.read_frame(now.grid, frame, is_late)},
                        decoder_->get_frame_period(), output.samples);
 }
 
@@ -169,14 +175,22 @@ bool StreamSession::needs_reconnection(GridTime now) const {
 }
 
 std::optional<DeviceFault> StreamSession::find_fault(GridTime now) const {
-  DeviceFault fault{fmt::format("Stream {}: {}", to_string(address_),
-                                fault_cause_.empty() ? "no frames arrive" : fault_cause_)};
+  const std::string cause = fault_cause_.empty() ? "no frames arrive" : fault_cause_;
+  std::vector<FeederId> feeders;
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     if (now - valid_times_[index] > device_timeout) {
-      fault.feeders.push_back(feeders_[index]);
+      feeders.push_back(feeders_[index]);
     }
   }
-  return fault.feeders.empty() ? std::nullopt : std::optional(std::move(fault));
+  std::vector<std::string> causes = units_.list_faults(now, cause);
+  if (!feeders.empty()) {
+    causes.insert(causes.begin(), cause);
+  }
+  if (causes.empty()) {
+    return std::nullopt;
+  }
+  return DeviceFault{fmt::format("Stream {}: {}", to_string(address_), fmt::join(causes, "; ")),
+                     std::move(feeders)};
 }
 
 }  // namespace zomara

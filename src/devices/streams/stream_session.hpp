@@ -1,16 +1,24 @@
 #pragma once
 
 #include "devices/points/device_fault.hpp"
+#include "devices/points/host_points.hpp"
 #include "devices/streams/configuration_guard.hpp"
 #include "devices/streams/frame_decoder.hpp"
 #include "devices/streams/freeze_detector.hpp"
 #include "devices/streams/resampler.hpp"
+#include "devices/streams/unit_channels.hpp"
 
 namespace zomara {
 
 /// A frame that arrives later than this after its time stamp is dropped. The standard allows a
 /// P-class PMU two frame periods, which is 80 ms at the lowest rate.
 inline constexpr Duration max_frame_age = 100ms;
+
+/// The newest sample instant for which no frame can still arrive at `now`. An interpolated sample
+/// needs a frame that is stamped up to one sample period after it.
+constexpr GridTime get_overdue_time(GridTime now) {
+  return floor_to_sample(now - max_frame_age - sample_period);
+}
 
 /// The sample clock ignores a UTC that is further from it, because slewing would take hours.
 inline constexpr Duration max_slewed_error = 60s;
@@ -33,7 +41,7 @@ struct StreamOutput {
 class StreamSession {
  public:
   /// Every row of `rows` names the same stream.
-  StreamSession(const std::vector<FeederPoints>& rows, const SystemOptions& options, GridTime now);
+  StreamSession(const PointRows& rows, const SystemOptions& options, GridTime now);
 
   /// Call it when a connection attempt begins. Send `output` once the connection is open.
   void start_connection(StreamTime now, StreamOutput& output);
@@ -47,7 +55,7 @@ class StreamSession {
   /// configuration, a TCP stream has 5 s for the first.
   bool needs_reconnection(GridTime now) const;
 
-  /// Returns the feeders that have had no valid, timely measurement for half a second, if any.
+  /// Names the feeders and units that have had no valid, timely measurement for half a second.
   std::optional<DeviceFault> find_fault(GridTime now) const;
 
   /// Whether a frame of the last half second forbids a reset of the sample clock: its time stamp
@@ -75,6 +83,7 @@ class StreamSession {
   std::optional<FrameDecoder> decoder_;
   std::size_t configuration_flag_count_ = 0;
   ConfigurationGuard guard_;
+  UnitChannels units_;
   FreezeDetector freeze_detector_;
   Resampler resampler_{options_.nominal_hz};
   GridTime activity_time_;

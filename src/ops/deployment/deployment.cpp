@@ -66,6 +66,7 @@ class DeploymentReader {
       : previous_(previous), root_(TomlTable::load(path)), tables_(root_.get_tables("host")) {
     deployment_.grid_directory = read_path_field(root_, "grid", path);
     point_map_path_ = read_path_field(root_, "points", path);
+    unit_point_map_path_ = read_path_field(root_, "unit_points", path);
   }
 
   Deployment read_deployment() && {
@@ -85,6 +86,8 @@ class DeploymentReader {
     keep_indexes(previous_, deployment_);
     if (!point_map_path_.empty()) {
       connect_devices();
+    } else if (!unit_point_map_path_.empty()) {
+      root_.throw_error("unit_points", "unit_points is for real devices, and needs points");
     } else if (deployment_.options.unit_meters) {
       for (std::size_t index = 0; index < deployment_.grid->units.size(); ++index) {
         add_meter(to_id<UnitId>(index));
@@ -294,7 +297,15 @@ class DeploymentReader {
       options.frame_latency_s = 2 / std::min(options.frames_per_s, options.nominal_hz);
     }
     deployment_.point_map = read_file(point_map_path_);
-    const auto rows = parse_point_map(deployment_.point_map, point_map_path_, *deployment_.grid);
+    PointRows rows{parse_point_map(deployment_.point_map, point_map_path_, *deployment_.grid)};
+    if (!unit_point_map_path_.empty() && options.unit_meters) {
+      deployment_.unit_point_map = read_file(unit_point_map_path_);
+      rows.units =
+          parse_unit_point_map(deployment_.unit_point_map, unit_point_map_path_, *deployment_.grid);
+    }
+    for (const UnitPoints& row : rows.units) {
+      add_meter(row.unit);
+    }
     for (std::uint32_t index = 0; index < deployment_.hosts.size(); ++index) {
       std::vector<NodeId>& nodes = deployment_.hosts[index].nodes;
       try {
@@ -332,6 +343,7 @@ class DeploymentReader {
   std::vector<TomlTable> tables_;
   Deployment deployment_;
   std::filesystem::path point_map_path_;
+  std::filesystem::path unit_point_map_path_;
   std::vector<std::optional<std::uint32_t>> bus_hosts_;
   std::vector<std::uint32_t> sharing_hosts_;
 };

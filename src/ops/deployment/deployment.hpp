@@ -46,8 +46,9 @@ struct Deployment {
   std::size_t relay_count = 0;
   std::shared_ptr<const Grid> grid;
   SystemOptions options;
-  std::string dispatch;   ///< The simulated plant's.
-  std::string point_map;  ///< The text of the file. Empty with a simulated plant.
+  std::string dispatch;        ///< The simulated plant's.
+  std::string point_map;       ///< The text of the file. Empty with a simulated plant.
+  std::string unit_point_map;  ///< The text of the file, if there is one.
   bool has_fault_injection = false;
   bool is_testbed = false;
   bool is_temporary = false;

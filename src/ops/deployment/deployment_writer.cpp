@@ -16,7 +16,7 @@
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
-#include "devices/points/point_map.hpp"
+#include "devices/points/unit_points.hpp"
 #include "ops/deployment/certificate_authority.hpp"
 #include "relay/decision/fixed_stages.hpp"
 #include "store/etcd/bootstrap.hpp"
@@ -89,6 +89,9 @@ class DeploymentWriter {
     copy_grid_files(deployment_.grid_directory, directory / "grid");
     if (!deployment_.point_map.empty()) {
       write_file(directory / "grid" / point_map_file_name, deployment_.point_map);
+    }
+    if (!deployment_.unit_point_map.empty()) {
+      write_file(directory / "grid" / unit_point_map_file_name, deployment_.unit_point_map);
     }
     if (uses_https_ && host.has_fault_injection) {
       host.tls = {directory / authority_file_name, directory / "host.pem", directory / "host.key"};

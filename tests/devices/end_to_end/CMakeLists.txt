@@ -8,8 +8,11 @@ if(ZOMARA_SANITIZERS)
 endif()
 
 # Debian installs pymodbus for its own interpreter.
-add_test(NAME DevicesRealTime.Commissioning
-         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_commissioning.py
-                 --programs ${PROJECT_BINARY_DIR} --plant $<TARGET_FILE:plant_pipe>
-                 --grid ${PROJECT_SOURCE_DIR}/examples/small-island --nominal-hz 60)
-set_tests_properties(DevicesRealTime.Commissioning PROPERTIES LABELS real_time RUN_SERIAL TRUE)
+foreach(name Commissioning Meters)
+  string(TOLOWER ${name} file_stem)
+  add_test(NAME DevicesRealTime.${name}
+           COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file_stem}.py
+                   --programs ${PROJECT_BINARY_DIR} --plant $<TARGET_FILE:plant_pipe>
+                   --grid ${PROJECT_SOURCE_DIR}/examples/small-island --nominal-hz 60)
+  set_tests_properties(DevicesRealTime.${name} PROPERTIES LABELS real_time RUN_SERIAL TRUE)
+endforeach()

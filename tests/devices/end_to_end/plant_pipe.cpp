@@ -1,7 +1,8 @@
 // The simulated plant behind the test devices. Usage: plant_pipe GRID NOMINAL_HZ SEED START_NS
 //
 // Each input line is "COMMAND TIME_NS INDEX". "step" advances one sample and writes native doubles:
-// the mean frequency, then each feeder's frequency, voltage, load, connected load and open flag.
+// the mean frequency, then each feeder's frequency, voltage, load, connected load and open flag,
+// then each unit's MW, Mvar and online flag.
 
 #include <iostream>
 
@@ -19,6 +20,10 @@ void write_sample(const Grid& grid, Plant& plant) {
                   {sample.frequency_hz, sample.voltage_pu, sample.load_mw,
                    plant.get_feeder_mw(to_id<FeederId>(index)),
                    sample.breakers[grid.feeders[index].breaker_index].is_open ? 1.0 : 0.0});
+  }
+  for (const UnitSample& sample : plant.get_unit_samples()) {
+    values.insert(values.end(), {sample.output_mw, sample.output_mvar,
+                                 sample.status == UnitStatus::online ? 1.0 : 0.0});
   }
   std::cout
       .write(reinterpret_cast<const char*>(values.data()),

@@ -16,6 +16,8 @@ NOMINAL_KV = 33
 BASE_VOLTS = NOMINAL_KV * 1000 / math.sqrt(3)
 VOLTS_PER_COUNT = 0.75
 AMPERES_PER_COUNT = 0.02
+UNIT_AMPERES_PER_COUNT = 0.2
+MVA_PER_COUNT = 0.01
 TIME_BASE = 0xFFFFFF
 REPORTING_LATENCY_NS = 25_000_000
 SEND_TIME_COUNT = 8192
@@ -34,6 +36,10 @@ class PmuServer:
     def __init__(self, grid, index, feeders):
         self.grid = grid
         self.feeders = feeders
+        substation = list(grid.substations)[index]
+        self.units = [unit for unit, row in enumerate(grid.units)
+                      if row["substation"] == substation]
+        self.shows_units_offline = multiprocessing.RawValue("b", False)
         self.stream_id = index + 1
         self.rate = grid.options.frame_rates[index % len(grid.options.frame_rates)]
         self.is_tcp = index % 2 == 0
@@ -64,11 +70,20 @@ class PmuServer:
 
     def encode_configuration(self):
         names = ["V1"] + [f"I1 {self.grid.feeders[feeder]}" for feeder in self.feeders]
+        unit_names = [self.grid.units[unit]["unit"] for unit in self.units]
+        names += [f"I1 {name}" for name in unit_names]
+        analog_names = [f"{prefix} {name}" for name in unit_names for prefix in "PQ"]
+        input_names = ["SPARE"] + [f"52A {name}" for name in unit_names]
         body = struct.pack(">IH", TIME_BASE, 1) + encode_name("PMU")
         body += struct.pack(">5H", self.stream_id, 14 * self.is_float + self.is_polar,
-                            len(names), 0, 0)
-        body += b"".join(map(encode_name, names)) + struct.pack(">I", round(VOLTS_PER_COUNT * 1e5))
+                            len(names), len(analog_names), 1)
+        body += b"".join(map(encode_name, names + analog_names + input_names))
+        body += encode_name("") * (16 - len(input_names))
+        body += struct.pack(">I", round(VOLTS_PER_COUNT * 1e5))
         body += struct.pack(">I", 1 << 24 | round(AMPERES_PER_COUNT * 1e5)) * len(self.feeders)
+        body += struct.pack(">I", 1 << 24 | round(UNIT_AMPERES_PER_COUNT * 1e5)) * len(self.units)
+        body += struct.pack(">I", 1) * len(analog_names)
+        body += struct.pack(">HH", 0, (1 << len(input_names)) - 1)
         body += struct.pack(">3H", self.grid.options.nominal_hz == 50, 0, self.rate)
         return self.encode_frame(CONFIGURATION_2, time.time_ns(), body)
 
@@ -96,9 +111,21 @@ class PmuServer:
         for feeder in self.feeders:
             power_va = self.interpolate_sample(feeder, time_ns)[2] * 1e6 * (1 + 0.3j)
             body += self.encode_phasor((power_va / 3 / volts).conjugate(), AMPERES_PER_COUNT)
+        unit_samples = [self.grid.get_unit_sample(unit, time_ns // SAMPLE_NS)
+                        for unit in self.units]
+        for power_mva, _ in unit_samples:
+            body += self.encode_phasor((power_mva * 1e6 / 3 / volts).conjugate(),
+                                       UNIT_AMPERES_PER_COUNT)
         deviation_mhz = round(1000 * (frequency_hz - self.grid.options.nominal_hz))
         body += (struct.pack(">ff", frequency_hz, 0) if self.is_float
                  else struct.pack(">hh", deviation_mhz, 0))
+        status_bits = 0
+        for index, (power_mva, is_online) in enumerate(unit_samples):
+            for count in (power_mva.real / MVA_PER_COUNT, power_mva.imag / MVA_PER_COUNT):
+                body += (struct.pack(">f", count) if self.is_float
+                         else struct.pack(">h", round(count)))
+            status_bits |= (is_online and not self.shows_units_offline.value) << index + 1
+        body += struct.pack(">H", status_bits)
         return self.encode_frame(DATA, time_ns, body)
 
     def handle_command(self, frame, send_frame):

@@ -26,11 +26,14 @@ class SimulatedGrid:
         self.substations = {}
         for index, row in enumerate(rows):
             self.substations.setdefault(row["substation"], []).append(index)
-        self.unit_mw = {row["unit"]: 0 for row in read_rows(options.grid / "units.csv")}
+        self.units = read_rows(options.grid / "units.csv")
+        self.unit_mw = {row["unit"]: 0 for row in self.units}
         dispatch = read_rows(options.grid / "dispatch.csv")
         self.unit_mw.update({row["unit"]: float(row["output_mw"]) for row in dispatch
                              if row["dispatch"] == dispatch[0]["dispatch"]})
-        self.ring = [multiprocessing.RawArray("c", 8 + 40 * len(rows)) for _ in range(RING_SIZE)]
+        self.unit_offset = 8 + 40 * len(rows)
+        self.ring = [multiprocessing.RawArray("c", self.unit_offset + 24 * len(self.units))
+                     for _ in range(RING_SIZE)]
         # The voltage angle at the first feeder of each substation.
         self.angles_rad = {feeders[0]: multiprocessing.RawArray("d", RING_SIZE)
                            for feeders in self.substations.values()}
@@ -45,6 +48,12 @@ class SimulatedGrid:
     def get_sample(self, feeder, sample_index=None):
         values = self.ring[(sample_index or self.newest_index.value) % RING_SIZE]
         return FeederSample(*struct.unpack_from("5d", values, 8 + 40 * feeder))
+
+    def get_unit_sample(self, unit, sample_index):
+        """Returns the complex power in MVA, which is 0 while the plant has none, and the status."""
+        output_mw, output_mvar, is_online = struct.unpack_from(
+            "3d", self.ring[sample_index % RING_SIZE], self.unit_offset + 24 * unit)
+        return 0j if math.isnan(output_mw) else complex(output_mw, output_mvar), bool(is_online)
 
     def interpolate_angle_rad(self, feeder, time_ns):
         index, remainder_ns = divmod(time_ns, SAMPLE_NS)

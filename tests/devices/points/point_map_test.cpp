@@ -95,8 +95,9 @@ TEST_F(PointMap, NeedsARowForEveryFeederInService) {
 TEST_F(PointMap, RefusesALocalPortThatTwoStreamsOfOneHostShare) {
   std::vector<FeederPoints> rows = parse_text();
   rows[0].stream.local_port = 5000;
-  EXPECT_EQ(list_feeders(select_host_points(rows, {{Role::relay, 1}})), std::vector{FeederId{1}});
-  EXPECT_THROW(select_host_points(rows, {{Role::relay, 0}, {Role::relay, 1}}), InputError);
+  EXPECT_EQ(list_feeders(select_host_points({rows}, {{Role::relay, 1}}).feeders),
+            std::vector{FeederId{1}});
+  EXPECT_THROW(select_host_points({rows}, {{Role::relay, 0}, {Role::relay, 1}}), InputError);
 }
 
 }  // namespace

@@ -24,8 +24,25 @@ TEST_F(DeviceDeploymentTest, EveryHostGetsThePointMapAndRelaysStartInShadow) {
   write_deployment(deployment, directory / "fleet");
   EXPECT_TRUE(
       load_node_config(directory / "fleet/harbour/nodes/relay-0.toml").options.start_in_shadow);
+  EXPECT_EQ(deployment.count_nodes(Role::meter), 4);
+  EXPECT_EQ(read_file(directory / "fleet/bay/grid/unit_points.csv"),
+            read_file(directory / "island/unit_points.csv"));
   EXPECT_EQ(read_file(directory / "fleet/bay/grid/points.csv"),
             read_file(directory / "island/points.csv"));
+}
+
+TEST_F(DeviceDeploymentTest, OnlyAMappedUnitHasAMeter) {
+  write_file(
+      directory / "island/unit_points.csv",
+      "unit,stream,mw_channel,mvar_channel,status_channel\nEngines,tcp://192.0.2.9:4712/1,P,Q,S\n");
+  const Deployment deployment = load_deployment(path);
+  EXPECT_EQ(deployment.count_nodes(Role::meter), 1);
+  EXPECT_THAT(deployment.find_host("bay")->nodes, testing::Contains(NodeId{Role::meter, 3}));
+  std::string text = read_file(path);
+  write_file(path, std::string(text).insert(text.find("nominal_hz"), "unit_meters = false\n"));
+  EXPECT_EQ(load_deployment(path).count_nodes(Role::meter), 0);
+  write_file(path, text.insert(text.find("\nunit_points") + 1, "#"));
+  EXPECT_EQ(load_deployment(path).count_nodes(Role::meter), 0);
 }
 
 TEST_F(DeviceDeploymentTest, RefusesTheSimulatedPlantAndFaultInjection) {

@@ -2,6 +2,7 @@
 
 #include "common/config/node_config.hpp"
 #include "ops/deployment/deployment_fixture.hpp"
+#include "support/input_error.hpp"
 
 namespace zomara {
 namespace {
@@ -53,6 +54,12 @@ TEST_F(MeterDeploymentTest, MeterRunsOnHostThatNamesItsBusWithTwoLanes) {
     EXPECT_EQ(deployment.count_nodes(Role::meter), grid.units.size());
     write_file(directory / "island.toml", original);
   }
+}
+
+TEST_F(MeterDeploymentTest, SimulatedPlantRefusesUnitPoints) {
+  edit_file("island.toml", "[[host]]", "unit_points = 'units.csv'\n[[host]]");
+  EXPECT_INPUT_ERROR(load_deployment(directory / "island.toml"),
+                     "line 3: unit_points is for real devices");
 }
 
 TEST_F(MeterDeploymentTest, MetersAreAddedOnlineAndOtherNodesKeepKeysAndPorts) {
