@@ -83,7 +83,7 @@ def follow_guide(deployment):
                 "audit", must_succeed=False), 20)
             continue
         if command.startswith("curl"):
-            url, token = deployment.read_scada_account()
+            url, token = deployment.read_account()
             deployment.run_shell(f"URL={url} TOKEN={token}\n{command} --fail-with-body --silent")
             deployment.start_telemetry()
             check_points(deployment)

@@ -120,9 +120,9 @@ class DeviceDeployment(contextlib.ExitStack):
             cwd=self.directory, stdout=log, stderr=log))
         self.callback(self.hosts[name].terminate)
 
-    def read_scada_account(self):
+    def read_account(self, name="ems"):
         """Returns the URL of a random coordinator, and the token."""
-        config = tomllib.loads((self.directory / "fleet/client/ems.toml").read_text())
+        config = tomllib.loads((self.directory / f"fleet/client/{name}.toml").read_text())
         coordinator = random.choice(config["coordinator"])
         scheme = "http" if coordinator["address"] == "127.0.0.1" else "https"
         return "{}://{address}:{port}".format(scheme, **coordinator), config["token"]
@@ -140,7 +140,7 @@ class DeviceDeployment(contextlib.ExitStack):
                 is_online = output_mw > 0 and body["measured_s"] < self.trip_times_s.get(unit, 9e9)
                 body["units"].append(
                     {"unit": unit, "is_online": is_online, "output_mw": output_mw * is_online})
-            url, token = self.read_scada_account()
+            url, token = self.read_account()
             request = urllib.request.Request(f"{url}/api/v1/telemetry", json.dumps(body).encode(),
                                              {"Authorization": f"Bearer {token}"})
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -9,7 +9,7 @@ from test_commissioning import check_points
 
 
 def read_meter_health(deployment):
-    url, token = deployment.read_scada_account()
+    url, token = deployment.read_account("engineer")
     request = urllib.request.Request(f"{url}/metrics", headers={"Authorization": f"Bearer {token}"})
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
         pairs = re.findall(r'zomara_meter_health{state="(\w+)",unit="(\w+)"} 1',

@@ -48,6 +48,7 @@ TEST_F(UnitChannelsTest, ReadsPowerAndStatusInEveryFormat) {
                     FieldsAre(UnitStatus::offline, 1.5, 1.5)));
     EXPECT_FALSE(session->find_fault(now));
   }
+  format = 15;
   digital_word = 0xfff7;
   EXPECT_EQ(read_status(), UnitStatus::offline);
 }
