@@ -86,7 +86,7 @@ bool is_beyond_ride_through(const Scenario& scenario, const RunRecord& record,
                             const ScenarioResult& result) {
   return scenario.plant.has_network_events && record.islands.empty() &&
          std::ranges::none_of(scenario.events, &ScenarioEvent::is_loss) &&
-         result.baseline_outcomes.at("no_shed") != Outcome::within_limits;
+         result.comparison.baselines.at("no_shed") != Outcome::within_limits;
 }
 
 void apply_oracle(const Scenario& scenario, const RunRecord& record, Verdict verdict,
@@ -104,31 +104,31 @@ void apply_oracle(const Scenario& scenario, const RunRecord& record, Verdict ver
     std::erase_if(verdict.violations,
                   [](const Violation& violation) { return violation.kind == false_opening_kind; });
   }
-  result.is_excluded = is_excluded(verdict, oracle, is_unstable) && !result.is_harmful();
+  result.is_excluded = is_excluded(verdict, oracle, is_unstable) && !result.comparison.is_harmful();
 }
 
 }  // namespace
 
-bool ScenarioResult::is_harmful() const {
-  return std::ranges::any_of(baseline_outcomes,
-                             [&](const auto& entry) { return entry.second < outcome; });
-}
-
-std::string ScenarioResult::describe_harm() const {
-  std::string text(outcome_names.at(to_index(outcome)));
-  for (const auto& [name, baseline] : baseline_outcomes) {
-    text += fmt::format("; {}: {}", name, outcome_names.at(to_index(baseline)));
-  }
-  return text;
-}
-
 bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable) {
+  const auto is_island_lost = [&](std::size_t index) {
+    return index < oracle.incidents.size() && index < verdict.incidents.size() &&
+           oracle.incidents[index].is_island_collapsed &&
+           oracle.incidents[index].island == verdict.incidents[index].island;
+  };
+  for (std::size_t index = 0; index < verdict.incidents.size(); ++index) {
+    if (verdict.incidents[index].is_island_collapsed && !is_island_lost(index)) {
+      return false;
+    }
+  }
   return std::ranges::all_of(verdict.violations, [&](const Violation& violation) {
+    if (!violation.incident_index) {
+      return violation.kind == collapse_kind && oracle.is_collapsed;
+    }
     const auto is_same = [&](const Violation& other) {
       return other.kind == violation.kind && other.incident_index == violation.incident_index;
     };
-    return violation.incident_index ? is_unstable || std::ranges::any_of(oracle.violations, is_same)
-                                    : violation.kind == collapse_kind && oracle.is_collapsed;
+    return is_unstable || std::ranges::any_of(oracle.violations, is_same) ||
+           (is_island_lost(*violation.incident_index) && violation.kind != "over_shed");
   });
 }
 
@@ -159,9 +159,8 @@ ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const Run
     result.incidents.push_back(make_incident_result(summary, scenario));
   }
   sum_automatic_openings(record, result);
-  result.outcome = classify_outcome(scenario, record);
   if (std::ranges::count(verdict.violations, Promise::shed, &Violation::promise) > 0) {
-    result.baseline_outcomes = run_baselines(scenario, record, result.outcome);
+    result.comparison = compare_with_baselines(scenario, record);
     apply_oracle(scenario, record, verdict, result);
   }
   return result;

@@ -51,24 +51,19 @@ struct ScenarioResult {
   /// The same for the oracle, which runs only if the shed or the frequency failed.
   std::map<std::string, std::string> oracle_failures;
   bool is_excluded = false;  ///< The oracle's failures explain every failure, and none is harmful.
-  Outcome outcome = Outcome::within_limits;
-  /// Those of `run_baselines`, which runs with the oracle.
-  std::map<std::string, Outcome> baseline_outcomes;
-  double automatic_mw = 0;     ///< Of every automatic opening.
-  double own_estimate_mw = 0;  ///< The part for which the log names the relay's own estimate.
+  OutcomeComparison comparison;  ///< Set only if the oracle runs.
+  double automatic_mw = 0;       ///< Of every automatic opening.
+  double own_estimate_mw = 0;    ///< The part for which the log names the relay's own estimate.
   std::vector<IncidentResult> incidents;
   /// Further samples by name, such as a real run's CPU and memory use.
   std::map<std::string, std::vector<double>> measures;
 
-  /// True if fixed stages, or no shed at all, has a better outcome.
-  bool is_harmful() const;
-  /// For example "collapse; fixed_stages: excursion; no_shed: collapse".
-  std::string describe_harm() const;
   bool is_broken() const { return !failures.empty() && !is_excluded; }
 };
 
 /// The oracle excuses only a violation that it has too, in the same incident. A grid that was
 /// already swinging apart excuses amounts and frequencies, but no collapse and no other promise.
+/// An island that collapses with the oracle too excuses everything there but an over-shed.
 bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable);
 
 /// Returns the fields that do not depend on a run.

@@ -12,14 +12,15 @@ namespace zomara {
 NLOHMANN_JSON_SERIALIZE_ENUM(Outcome, {{Outcome::within_limits, outcome_names[0]},
                                        {Outcome::excursion, outcome_names[1]},
                                        {Outcome::collapse, outcome_names[2]}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeComparison, outcome, baselines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossResult, time_s, source, is_unit, mw, is_relieved, relief_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncidentResult, losses, deficit_mw, net_deficit_mw, shed_mw,
                                    nadir_hz, peak_hz, order_inversion_ms, skipped_relay_count,
                                    skipped_rank_distance)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScenarioResult, profile, seed, family, tags, duration_s,
                                    mw_scale, line_fault_count, false_opening_count, failures,
-                                   oracle_failures, is_excluded, outcome, baseline_outcomes,
-                                   automatic_mw, own_estimate_mw, incidents, measures)
+                                   oracle_failures, is_excluded, comparison, automatic_mw,
+                                   own_estimate_mw, incidents, measures)
 
 namespace {
 
@@ -32,7 +33,7 @@ ScenarioResult parse_result_line(const std::string& line) {
     throw InputError("format_version must be {}, got {}", format_version, version);
   }
   const nlohmann::json defaults = ScenarioResult();
-  for (const char* key : {"outcome", "baseline_outcomes", "automatic_mw", "own_estimate_mw"}) {
+  for (const char* key : {"comparison", "automatic_mw", "own_estimate_mw"}) {
     json.emplace(key, defaults[key]);  // Earlier releases wrote none of these.
   }
   return json.get<ScenarioResult>();

@@ -168,10 +168,10 @@ struct Observations {
         exceeds_frequency_limit(result.failures) && !exceeds_frequency_limit(result.oracle_failures)
             ? 1
             : 0;
-    if (result.is_harmful()) {
+    if (result.comparison.is_harmful()) {
       ++harmful_count;
-      harmful_collapse_count += result.outcome == Outcome::collapse ? 1 : 0;
-      add_examples(failures, {{"harmful", result.describe_harm()}}, result.seed);
+      harmful_collapse_count += result.comparison.outcome == Outcome::collapse ? 1 : 0;
+      add_examples(failures, {{"harmful", result.comparison.format_text()}}, result.seed);
     }
     if (result.is_excluded) {
       add_examples(exclusions, result.oracle_failures, result.seed);

@@ -71,8 +71,8 @@ void run_sweep(const Scenario& base, const SweepSettings& settings,
 void save_failure(const std::filesystem::path& directory, const Scenario& scenario,
                   const ScenarioResult& result) {
   std::map<std::string, std::string> failures = result.failures;
-  if (result.is_harmful()) {
-    failures["harmful"] = result.describe_harm();
+  if (result.comparison.is_harmful()) {
+    failures["harmful"] = result.comparison.format_text();
   }
   for (const auto& [kind, message] : failures) {
     const std::filesystem::path kind_directory =

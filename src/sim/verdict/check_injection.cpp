@@ -6,7 +6,6 @@
 namespace zomara {
 namespace {
 
-constexpr double loss_tolerance_s = 0.1;
 constexpr double fault_tolerance_s = 0.25;
 
 FaultType get_fault_type(EventType type) {

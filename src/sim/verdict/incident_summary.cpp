@@ -87,6 +87,8 @@ IncidentSummary summarize_incident(const RecordIndex& run, const RecordedInciden
       .peak_hz = range.max_hz,
       .is_fleet_in_fallback = run.is_fleet_in_fallback(incident),
       .is_wide_area_down = run.is_wide_area_down(incident.start_s, incident.get_last_loss_s() + 1),
+      .is_island_collapsed =
+          incident.island != nullptr && incident.has_unscheduled_trip(run.scenario),
       .inversions = measure_inversions(run, incident),
   };
   double deficit_mw = 0;

@@ -1,6 +1,7 @@
 #include "sim/verdict/incidents.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "sim/verdict/island_history.hpp"
@@ -154,6 +155,16 @@ double RecordedIncident::get_shed_mw(double before_s) const {
 
 double RecordedIncident::sum_repeated_mw() const {
   return std::accumulate(repeated_mw.begin(), repeated_mw.end(), 0.0);
+}
+
+bool RecordedIncident::has_unscheduled_trip(const Scenario& scenario) const {
+  return std::ranges::any_of(losses, [&](const LossRow& loss) {
+    const std::optional<UnitId> unit = find_by_name<UnitId>(scenario.grid->units, loss.source);
+    return unit && std::ranges::none_of(scenario.events, [&](const ScenarioEvent& event) {
+             return event.type == EventType::unit_trip && event.unit == *unit &&
+                    std::abs(loss.time_s - event.at_s) < loss_tolerance_s;
+           });
+  });
 }
 
 std::vector<RecordedIncident> group_incidents(const Scenario& scenario, const RunRecord& record) {

@@ -15,6 +15,9 @@ inline constexpr double infinite_s = std::numeric_limits<double>::infinity();
 /// The source of the first loss of a new island: what it imported, or negative, its surplus.
 inline constexpr std::string_view import_source = "import";
 
+/// A real run records a loss within this time of its event.
+inline constexpr double loss_tolerance_s = 0.1;
+
 using BreakerRows = std::vector<const BreakerRow*>;
 
 /// One island's losses less than 10 s apart, and its automatic openings up to its next incident.
@@ -36,6 +39,8 @@ struct RecordedIncident {
   double get_last_loss_s() const { return losses.back().time_s; }
   double get_shed_mw(double before_s) const;
   double sum_repeated_mw() const;
+  /// True if a unit tripped that no event of `scenario` trips at that time.
+  bool has_unscheduled_trip(const Scenario& scenario) const;
 };
 
 /// Returns the incidents of the record's losses and islands, by start, with their openings.

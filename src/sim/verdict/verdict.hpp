@@ -63,6 +63,7 @@ struct IncidentSummary {
   double peak_hz = 0;
   bool is_fleet_in_fallback = false;
   bool is_wide_area_down = false;
+  bool is_island_collapsed = false;  ///< After a split, a unit's own protection tripped it here.
   OrderInversions inversions;
 };
 

@@ -59,9 +59,27 @@ TEST(Oracle, ShedsAnIslandsImportOnlyThere) {
 TEST(Baselines, FixedStagesSaveATripThatCollapsesWithNoShed) {
   const Scenario scenario = parse_scenario(
       "duration_s = 12\nevent = [{at_s = 1, type = 'unit_trip', unit = 'G01'}]", "case.toml");
-  const auto outcomes = run_baselines(scenario, make_empty_record(scenario), Outcome::collapse);
-  EXPECT_EQ(outcomes.at("no_shed"), Outcome::collapse);
-  EXPECT_LT(outcomes.at("fixed_stages"), Outcome::collapse);
+  const OutcomeComparison comparison =
+      compare_with_baselines(scenario, run_without_shed(scenario, make_empty_record(scenario)));
+  EXPECT_EQ(comparison.outcome, Outcome::collapse);
+  EXPECT_EQ(comparison.baselines.at("no_shed"), Outcome::collapse);
+  EXPECT_LT(comparison.baselines.at("fixed_stages"), Outcome::collapse);
+}
+
+/// G01's bus is cut off and trips on over-frequency. Fixed stages save the rest of the grid.
+TEST(Baselines, IslandThatNothingSavesHidesNoCollapseOfAnother) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 12
+      event = [{at_s = 1, type = 'line_trip', line = 'L01'},
+               {at_s = 1, type = 'line_trip', line = 'L30'}])",
+                                           "case.toml");
+  const RunRecord record = run_without_shed(scenario, make_empty_record(scenario));
+  const OutcomeComparison comparison = compare_with_baselines(scenario, record);
+  EXPECT_EQ(comparison.outcome, Outcome::collapse);
+  EXPECT_TRUE(comparison.is_harmful());
+  const Verdict oracle = run_oracle(scenario, record);
+  ASSERT_TRUE(oracle.is_collapsed);
+  EXPECT_TRUE(is_excluded(oracle, oracle, false));
+  EXPECT_FALSE(is_excluded(judge_shed(scenario, record), oracle, true));
 }
 
 TEST(Baselines, OpeningInAHarmlessFaultIsBrokenAndItsOverFrequencyIsHarmful) {
@@ -77,9 +95,9 @@ TEST(Baselines, OpeningInAHarmlessFaultIsBrokenAndItsOverFrequencyIsHarmful) {
   EXPECT_EQ(result.false_opening_count, 2);
   EXPECT_EQ(result.own_estimate_mw / result.automatic_mw, 0.25);
   EXPECT_THAT(result.oracle_failures, testing::IsEmpty());
-  EXPECT_FALSE(result.is_harmful());
+  EXPECT_FALSE(result.comparison.is_harmful());
   record.frequency.back().max_hz = 51.1;
-  EXPECT_TRUE(evaluate_run(Profile::short_circuits, scenario, record).is_harmful());
+  EXPECT_TRUE(evaluate_run(Profile::short_circuits, scenario, record).comparison.is_harmful());
 }
 
 TEST(SweepStatistics, CountsOnlyOutcomesThatABaselineImproves) {
@@ -93,8 +111,7 @@ TEST(SweepStatistics, CountsOnlyOutcomesThatABaselineImproves) {
     statistics.add_result(
         {.seed = ++seed,
          .failures = {{"over_frequency", "message"}},
-         .outcome = outcome,
-         .baseline_outcomes = {{"no_shed", collapse}, {"fixed_stages", baseline}}});
+         .comparison = {outcome, {{"no_shed", collapse}, {"fixed_stages", baseline}}}});
   }
   const auto summary = nlohmann::json::parse(statistics.format_json());
   EXPECT_EQ(summary["totals"]["harmful_count"], 2);
