@@ -34,8 +34,6 @@ class CutPlanner {
   };
 
   CutRequest request_deficit(const DeficitEstimator& estimator) const;
-  double size_top_up(const DeficitEstimator& estimator, const CutRequest& request,
-                     const CutProgress& progress, SampleIndex last_opening_index) const;
 
   SystemOptions options_;
   ShedSchedule schedule_;

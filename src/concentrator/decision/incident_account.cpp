@@ -61,12 +61,13 @@ void IncidentAccount::add_loss(SampleIndex before_index, SampleIndex index, doub
   if (incident.phase != Phase::shedding ||
       index - incident.last_index > ShedSchedule::incident_count) {
     incident = {Phase::shedding, index, index};
-    tally.trip_variance = 0;
-    tally.first_sized_step.reset();
+    tally.trip_variance = tally.minor_mw = 0;
+    tally.has_released_step = false;
   }
   incident.first_index = std::min(incident.first_index, before_index + 1);
   incident.last_index = std::max(incident.last_index, index);
   incident.released_mw += mw;
+  incident.release_index = index;
   incident.unit.reset();
 }
 
@@ -77,7 +78,8 @@ void IncidentAccount::move_released_entries(SampleIndex index, Tally& tally) con
     const bool is_released = release != release_indexes_.end() && release->second < index;
     if (is_released) {
       add_loss(entry.step->before_index, entry.step->first_index, entry.mw, tally);
-      tally.first_sized_step = tally.first_sized_step.value_or(entry.step_index);
+      tally.has_released_step = true;
+      tally.incident.release_index = release->second;
     }
     return is_released || index - entry.step->first_index > ShedSchedule::incident_count;
   });
@@ -91,11 +93,12 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   // Generation that returns cancels its loss.
   for (auto entry = tally.held.rbegin(); mw < 0 && entry != tally.held.rend(); ++entry) {
     const double returned_mw = std::min(-mw, entry->mw);
+    entry->is_remainder |= is_significant && returned_mw > entry->mw / 4;
     entry->mw -= returned_mw;
     mw += returned_mw;
   }
   if (mw < 0 && (is_significant || step.kind == Kind::unread)) {
-    tally.drops.push_back({&step, step_index, -mw});
+    tally.drops.push_back({&step, -mw});
     return;
   }
   // Load that returns has the bus of its drop or, if either is unknown, at most its size.
@@ -114,9 +117,9 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
     }
   }
   if (mw > 0 && (is_significant || release_indexes_.contains(step.first_index))) {
-    tally.held.push_back({&step, step_index, mw});
-  } else if (estimator.get_newest_index() - step.first_index < 2 * ShedSchedule::incident_count) {
-    tally.incident.optional_mw += mw;
+    tally.held.push_back({&step, mw});
+  } else {
+    tally.minor_mw += mw;
   }
 }
 
@@ -125,40 +128,41 @@ bool IncidentAccount::may_release(const DeficitEstimator& estimator, const Entry
                                   double held_mw) const {
   const PowerStep& step = *entry.step;
   const SampleIndex age = estimator.get_newest_index() - step.first_index;
+  // More than the unmetered sources gave is a resistive fault, or load.
+  if (entry.mw > step.supply_mw + step.size.sigma_mw) {
+    return step.may_be_trip && age > ShedSchedule::max_fault_count &&
+           entry.mw > estimator.get_resolution_mw();
+  }
   const double inertia = estimator.get_swing_model().get_inertia(estimator.get_newest_index());
   if (is_frequency_urgent(estimator.get_trace(), schedule_, held_mw / inertia)) {
     return true;
-  }
-  // More than the unmetered sources gave is a resistive fault, or load.
-  if (entry.mw > step.supply_mw) {
-    return false;
   }
   const double prompt_mw = ShedSchedule::undersized_share *
                            schedule_.get_standalone_mw(estimator.get_header().load_mw());
   const bool exceeds_switching = entry.mw > estimator.get_resolution_mw();
   const bool has_fallen = has_frequency_fallen(estimator, step, entry.mw);
-  switch (step.kind) {
-    case Kind::located:
-      if (step.has_pickup && exceeds_switching) {
-        return entry.mw > prompt_mw || age > ShedSchedule::max_fault_count;
-      }
-      break;
-    case Kind::cleared:
-      return (age >= ShedSchedule::lasting_loss_count ||
-              (!step.may_return && entry.mw > prompt_mw)) &&
-             exceeds_switching && has_fallen;
-    case Kind::gap:
-      return exceeds_switching && has_fallen && step.size.sigma_mw < entry.mw / 10;
-    default:
-      break;
+  const bool is_lasting = age >= ShedSchedule::lasting_loss_count;
+  const bool is_large = entry.mw > prompt_mw;
+  const bool is_located = !step.zone.empty() && !entry.is_remainder;
+  if (step.kind == Kind::cleared || entry.is_remainder) {
+    // A line that opens at the clearing changes the losses, at no single bus.
+    return has_fallen && exceeds_switching &&
+           (is_lasting
+                ? is_located || is_large || is_frequency_low(estimator.get_trace(), schedule_)
+                : is_located && is_large && !step.may_return);
   }
-  if (step.has_pickup && entry.mw > prompt_mw) {
-    return age >= schedule_.confirmation_count;
+  if (step.kind == Kind::gap) {
+    return exceeds_switching && has_fallen && step.size.sigma_mw < entry.mw / 10;
   }
-  return age > ShedSchedule::max_fault_count && has_fallen &&
-         (held_mw > prompt_mw || is_frequency_low(estimator.get_trace(), schedule_) ||
-          (age >= ShedSchedule::lasting_loss_count &&
-           entry.mw > 1.5 * estimator.get_resolution_mw()));
+  if (step.has_pickup && is_large &&
+      (is_located || (age >= schedule_.confirmation_count && !step.may_return))) {
+    return true;
+  }
+  return age > ShedSchedule::max_fault_count &&
+         ((is_located && step.has_pickup && exceeds_switching) ||
+          (has_fallen &&
+           (held_mw > prompt_mw || is_frequency_low(estimator.get_trace(), schedule_) ||
+            (is_lasting && entry.mw > 1.5 * estimator.get_resolution_mw()))));
 }
 
 /// A surplus that follows a loss offsets it. One just before it does so only as far as frequency
@@ -176,7 +180,8 @@ double IncidentAccount::sum_offset_mw(const DeficitEstimator& estimator, const T
     }
   }
   const double inertia = estimator.get_swing_model().get_inertia(estimator.get_newest_index());
-  return later_mw + std::max(0.0, earlier_mw - schedule_.get_safe_surplus_mw(inertia));
+  return std::max(0.0, later_mw - std::max(0.0, tally.minor_mw)) +
+         std::max(0.0, earlier_mw - schedule_.get_safe_surplus_mw(inertia));
 }
 
 IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estimator) {
@@ -187,10 +192,21 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
   const bool is_newest_sized = steps.empty() || steps.back().last_index < now;
   const std::size_t sized_count = steps.size() - (is_newest_sized ? 0 : 1);
   Tally tally;
+  double uncertain_mw = 0;
   auto trip = estimator.get_trips().begin();
   for (std::size_t index = 0; index <= sized_count; ++index) {
     const SampleIndex onset = index < sized_count ? steps[index].first_index : now + 1;
     for (; trip != estimator.get_trips().end() && trip->index <= onset; ++trip) {
+      const double inertia = estimator.get_swing_model().get_inertia(now);
+      if (!trip->is_certain &&
+          (now - trip->index >= ShedSchedule::lasting_loss_count ||
+           is_frequency_urgent(estimator.get_trace(), schedule_, trip->output.mean_mw / inertia))) {
+        release_indexes_.emplace(trip->index, now);
+      }
+      if (!trip->is_certain && !release_indexes_.contains(trip->index)) {
+        uncertain_mw += trip->output.mean_mw;
+        continue;
+      }
       move_released_entries(trip->index, tally);
       add_loss(trip->before_index, trip->index, trip->output.mean_mw, tally);
       tally.trip_variance += std::pow(trip->output.sigma_mw, 2);
@@ -217,6 +233,7 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
       now - incident.last_index > ShedSchedule::incident_count) {
     incident = {.returned_mw = incident.returned_mw};
   }
+  incident.held_mw = uncertain_mw;
   for (const Entry& entry : tally.held) {
     const bool may_be_released = now - entry.step->first_index < ShedSchedule::lasting_loss_count;
     (may_be_released ? incident.held_mw : incident.optional_mw) += entry.mw;
@@ -227,15 +244,14 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
         tally.held.empty() ? now : tally.held.front().step->first_index;
     return incident;
   }
-  for (const Entry& drop : tally.drops) {
-    if (drop.step->first_index >= incident.first_index) {
-      tally.first_sized_step =
-          std::min(tally.first_sized_step.value_or(sized_count), drop.step_index);
-    }
-  }
-  const double step_sigma_mw =
-      estimator.sum_steps(tally.first_sized_step.value_or(sized_count), sized_count).sigma_mw;
-  incident.net = {incident.released_mw - sum_offset_mw(estimator, tally),
+  const double offset_mw = sum_offset_mw(estimator, tally);
+  const std::size_t first_step =
+      std::ranges::lower_bound(steps, incident.first_index, {}, &PowerStep::first_index) -
+      steps.begin();
+  const double step_sigma_mw = tally.has_released_step || offset_mw > 0
+                                   ? estimator.sum_steps(first_step, sized_count).sigma_mw
+                                   : 0;
+  incident.net = {incident.released_mw - offset_mw,
                   std::sqrt(tally.trip_variance + step_sigma_mw * step_sigma_mw)};
   return incident;
 }

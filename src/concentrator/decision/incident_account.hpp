@@ -16,12 +16,13 @@ struct IncidentDeficit {
 
   Phase phase = Phase::steady;
   SampleIndex first_index = 0;
-  SampleIndex last_index = 0;  ///< The onset of the newest released loss.
-  PowerEstimate net;           ///< The released losses, less the surplus that has followed them.
-  double released_mw = 0;      ///< Without that surplus.
-  double held_mw = 0;          ///< Losses that wait for their release.
-  double optional_mw = 0;      ///< Imbalance that is shed only as far as frequency needs it.
-  double returned_mw = 0;      ///< Load that has dropped and come back.
+  SampleIndex last_index = 0;     ///< The onset of the newest released loss.
+  SampleIndex release_index = 0;  ///< When that loss was released.
+  PowerEstimate net;              ///< The released losses, less the surplus that has followed them.
+  double released_mw = 0;         ///< Without that surplus.
+  double held_mw = 0;             ///< Losses that wait for their release.
+  double optional_mw = 0;         ///< Imbalance that is shed only as far as frequency needs it.
+  double returned_mw = 0;         ///< Load that has dropped and come back.
   std::optional<std::uint32_t> unit;  ///< If the newest released loss is a trip.
 };
 
@@ -36,8 +37,8 @@ class IncidentAccount {
   /// What remains of one step.
   struct Entry {
     const PowerStep* step = nullptr;
-    std::size_t step_index = 0;
     double mw = 0;
+    bool is_remainder = false;  ///< A later step has undone much of it, as a clearing does.
   };
 
   /// The events so far, in the order of their onsets.
@@ -46,7 +47,8 @@ class IncidentAccount {
     std::vector<Entry> held;
     std::vector<Entry> drops;  ///< Of load, or openings that nobody has read.
     double trip_variance = 0;
-    std::optional<std::size_t> first_sized_step;
+    double minor_mw = 0;  ///< The steps since the first loss that may be errors of the balance.
+    bool has_released_step = false;
   };
 
   static void add_loss(SampleIndex before_index, SampleIndex index, double mw, Tally& tally);

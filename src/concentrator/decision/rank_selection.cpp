@@ -8,7 +8,8 @@ CutProgress sum_progress(std::span<const LedgerEntry> entries, double reach_mw) 
   for (const LedgerEntry& entry : entries) {
     const double load_mw = std::max(entry.load_mw, 0.0F);
     const bool is_reserved =
-        entry.state == FeederState::silent && position_mw + load_mw / 2 < reach_mw;
+        entry.state == FeederState::silent &&
+        (position_mw + load_mw / 2 < reach_mw || (entry.was_in_round && reach_mw > 0));
     const bool is_expected =
         entry.state == FeederState::open || entry.state == FeederState::opening;
     position_mw += load_mw;

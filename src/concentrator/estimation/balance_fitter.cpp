@@ -49,15 +49,16 @@ void BalanceFitter::set_unread_load(SampleIndex index, double unread_mw) {
 }
 
 /// Returns whether they have changed.
-bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size_t first_step) {
+bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size_t first_step,
+                                   double max_mw) {
   std::vector<Source> sources;
   for (const PowerStep& step : steps | std::views::drop(first_step)) {
-    const double mw = step.size.mean_mw;
-    if (step.zone.empty() || step.has_trip || step.kind == PowerStep::Kind::fault ||
+    const double mw = std::clamp(step.size.mean_mw, -max_mw, max_mw);
+    if (!step.likely_bus || step.has_trip || step.kind == PowerStep::Kind::fault ||
         std::abs(mw) < ShedSchedule::min_loss_mw) {
       continue;
     }
-    const auto bus = static_cast<Eigen::Index>(step.zone.front());
+    const auto bus = static_cast<Eigen::Index>(*step.likely_bus);
     sources.push_back(
         mw > 0 && mw <= step.supply_mw
             ? Source{bus, mw, 0, step.first_index}
@@ -83,6 +84,7 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
   const double load_change_mw = std::abs((sample.loads_mw - earlier.loads_mw).sum()) / 3;
   double swing_mw = 0;
   double modelled_mw = 0;
+  double upset_mw = 0;
   for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
     const UnitValues& values = sample.units[unit];
     const UnitOutput output = context.units.get_output(sample, unit);
@@ -92,7 +94,13 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
     swing_mw += context.units.is_online(unit, sample.index) ? unit_swing_mw : 0;
     if (output.source == UnitOutput::Source::meter) {
       noise_variance += std::pow(meter_noise_share * output.mva.real(), 2);
+    } else if (output.source == UnitOutput::Source::bus_frequency) {
+      upset_mw += values.rigid_error_mw;
+      equation.terms_mw[to_index(MachineError::inertia)] +=
+          inertia_relative_sigma * values.rigid_mw;
+      modelled_mw += std::abs(values.model.setpoint_mw);
     } else if (output.source == UnitOutput::Source::model) {
+      upset_mw += values.upset_mw;
       const Unit& data = context.grid.units[unit];
       const bool is_interpolated = sample.is_missing[to_index(data.bus)];
       model_variance +=
@@ -132,9 +140,10 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
   equation.surplus_mw -= losses_mw;
   equation.terms_mw[BalanceEquation::line_loss] = line_loss_error_share * losses_mw;
   const double load_mw = sample.loads_mw.sum();
-  equation.noise_mw = std::sqrt(noise_variance + std::pow(model_noise_share * modelled_mw / 10, 2));
-  equation.model_error_mw =
-      std::sqrt(model_variance + std::pow(metered_swing_error_share * swing_mw, 2));
+  equation.noise_mw = std::sqrt(noise_variance + upset_mw * upset_mw +
+                                std::pow(model_noise_share * modelled_mw / 10, 2));
+  equation.model_error_mw = std::sqrt(model_variance + upset_mw * upset_mw / 2 +
+                                      std::pow(metered_swing_error_share * swing_mw, 2));
   equation.drift_mw = std::hypot(ambient_drift_share * load_mw, modelled_drift_share * modelled_mw);
   return equation;
 }
@@ -150,7 +159,7 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
   const std::size_t first_step =
       std::ranges::lower_bound(steps, first, {}, &PowerStep::last_index) - steps.begin();
   const std::size_t step_count = steps.end() - open_step;
-  const bool has_new_sources = update_sources(steps, first_step);
+  const bool has_new_sources = update_sources(steps, first_step, history.back().tabled_mw / 2);
   if (std::exchange(unit_revision_, context.units.get_revision()) != unit_revision_ ||
       has_new_sources || step_count != std::exchange(step_count_, step_count) ||
       (!equations_.empty() && equations_.front().index > first)) {
@@ -188,7 +197,8 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
       equations[index - first].is_valid = false;
     }
     jumps.push_back({static_cast<int>(step.before_index + 1 - first),
-                     step.has_trip ? explained_jump_mw : unbounded_jump_mw});
+                     step.has_trip ? explained_jump_mw : unbounded_jump_mw,
+                     step.kind == PowerStep::Kind::unread});
   }
   return {fit_levels(equations, jumps), first_step};
 }

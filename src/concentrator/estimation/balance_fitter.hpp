@@ -35,7 +35,7 @@ class BalanceFitter {
     BalanceEquation equation;
   };
 
-  bool update_sources(const std::deque<PowerStep>& steps, std::size_t first_step);
+  bool update_sources(const std::deque<PowerStep>& steps, std::size_t first_step, double max_mw);
   BalanceEquation build_equation(const BalanceContext& context, const BalanceSample& sample);
 
   std::vector<Source> sources_;

@@ -14,6 +14,13 @@ constexpr double bus_noise_share = 0.003;
 /// unknown part of any change within the filter's length, with this standard deviation.
 constexpr double timing_error_share = 0.2;
 
+// The errors of a rigid rotor: as shares of its own power and of its rating, and as a multiple of
+// the share by which the load has changed in a sample. The damper windings stretch that change.
+constexpr double rigid_error_share = 0.1;
+constexpr double rigid_noise_share = 0.005;
+constexpr double load_change_gain = 10;
+constexpr double load_change_retention = 0.6;
+
 Eigen::VectorXd to_vector(const std::vector<float>& values) {
   return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
 }
@@ -63,11 +70,42 @@ void BalanceRecorder::estimate_loads(GridFrame& frame, BalanceSample& sample) {
       std::hypot(bus_noise_share * sample.loads_mw.norm(),
                  timing_error_share * (sampled_loads_mw_[1] - sampled_loads_mw_[0]).sum(),
                  timing_error_share * (sampled_loads_mw_[2] - sampled_loads_mw_[1]).sum());
+  sample.tabled_mw = tabled_mw.sum();
   sample.load_error_mw = exponent_sigma * std::abs(unmeasured_relief_mw);
   sampled_loads_mw_.pop_front();
 }
 
-bool BalanceRecorder::add_frame(GridFrame frame) {
+/// A bus runs ahead of its rotor by the change of the unit's output. Those changes nearly cancel
+/// over all units, unless the load has just changed.
+void BalanceRecorder::estimate_rigid_response(BalanceSample& sample) {
+  const FleetFrame& frame = *trace_.find_frame(sample.index);
+  const FleetFrame* previous = trace_.find_frame(sample.index - 1);
+  const Trace& means = trace_.get_means();
+  const double load_mw = sample.loads_mw.sum();
+  const double load_change_mw = history_.empty() ? 0 : load_mw - history_.back().loads_mw.sum();
+  load_change_share_ =
+      std::max(std::abs(load_change_mw) / load_mw, load_change_retention * load_change_share_);
+  for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
+    const Unit& data = grid_->units[unit];
+    UnitValues& values = sample.units[unit];
+    if (previous == nullptr) {
+      values.rigid_error_mw = static_cast<float>(data.rating_mva);
+      continue;
+    }
+    const double mw_per_hz =
+        2 * data.get_kinetic_energy_mw_s() / options_.nominal_hz / to_seconds(sample_period);
+    const std::size_t bus = to_index(data.bus);
+    const double mean_mw = mw_per_hz * (means.get_point(previous->index).deviation_hz -
+                                        means.get_point(frame.index).deviation_hz);
+    values.rigid_mw =
+        static_cast<float>(mw_per_hz * (previous->deviations_hz[bus] - frame.deviations_hz[bus]));
+    values.rigid_error_mw = static_cast<float>(
+        rigid_error_share * (std::abs(values.rigid_mw - mean_mw) + std::abs(mean_mw)) +
+        data.rating_mva * (rigid_noise_share + load_change_gain * load_change_share_));
+  }
+}
+
+bool BalanceRecorder::add_frame(GridFrame frame, bool is_upset) {
   const std::vector<float> raw_voltages_pu = frame.buses.voltages_pu;
   const SampleIndex index = frame.buses.index;
   if (!trace_.add_frame(std::move(frame.buses))) {
@@ -87,15 +125,16 @@ bool BalanceRecorder::add_frame(GridFrame frame) {
     sample.units.push_back({frame.meters[unit], playback_.find_point(index)->units[unit]});
     // A meter measures through its bus's voltage, and fails with it.
     if (const std::size_t bus = to_index(grid_->units[unit].bus);
-        sample.is_missing[bus] && !std::isnan(raw_voltages_pu[bus])) {
+        sample.is_missing[bus] && frame.is_heard[bus]) {
       sample.units.back().meter.mw = NAN;
     }
   }
+  estimate_rigid_response(sample);
   history_.push_back(std::move(sample));
   if (history_.size() > FleetTrace::max_frame_count) {
     history_.pop_front();
   }
-  units_.add_sample(history_, *grid_);
+  units_.add_sample(history_, *grid_, is_upset);
   return true;
 }
 

@@ -16,7 +16,12 @@ class BalanceRecorder {
   void apply_telemetry(const UnitStates& states);
 
   /// Returns false, and records nothing, if too few buses have a usable reading.
-  bool add_frame(GridFrame frame);
+  /// `is_upset` means that a fault drives the playback.
+  bool add_frame(GridFrame frame, bool is_upset);
+
+  void reject_meter(std::size_t unit, SampleIndex index) {
+    units_.reject_meter(unit, index, history_);
+  }
 
   BalanceContext get_context() const {
     return {*grid_, *network_, trace_.get_graph(), units_, history_};
@@ -28,7 +33,9 @@ class BalanceRecorder {
 
  private:
   void estimate_loads(GridFrame& frame, BalanceSample& sample);
+  void estimate_rigid_response(BalanceSample& sample);
 
+  double load_change_share_ = 0;  ///< The largest recent change of the load in one sample.
   const Grid* grid_;
   SystemOptions options_;
   FleetTrace trace_;

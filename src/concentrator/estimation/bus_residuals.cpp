@@ -35,6 +35,7 @@ std::optional<BusResiduals> compute_residuals(const BalanceContext& context, Sam
   std::vector<bool> is_missing = start->is_missing;
   const auto count = static_cast<double>(last - first + 1);
   double pickup_mw = 0;
+  double modelled_mvar = 0;
   for (SampleIndex index = before + 1; index <= last; ++index) {
     const BalanceSample* sample = find_by_index(context.history, index);
     if (sample == nullptr) {
@@ -50,14 +51,18 @@ std::optional<BusResiduals> compute_residuals(const BalanceContext& context, Sam
                       start_rad + sample->angles_rad - start->angles_rad, sample->voltages_pu)) /
                  count;
     for (std::size_t unit = 0; unit < sample->units.size(); ++unit) {
+      if (context.units.get_output(*sample, unit).source > UnitOutput::Source::meter) {
+        modelled_mvar = std::max<double>(modelled_mvar, std::abs(sample->units[unit].model.mvar -
+                                                                 start->units[unit].model.mvar));
+      }
       if (context.units.is_online(unit, index)) {
         pickup_mw +=
-            (sample->units[unit].model.inertial_mw - start->units[unit].model.inertial_mw) / count;
+            (sample->units[unit].get_inertial_mw() - start->units[unit].get_inertial_mw()) / count;
       }
     }
   }
   BusResiduals residuals{Eigen::VectorXcd::Zero(drawn_mva.size()),
-                         context.graph.list_zones(is_missing), pickup_mw};
+                         context.graph.list_zones(is_missing), pickup_mw, modelled_mvar};
   for (Eigen::Index bus = 0; bus < drawn_mva.size(); ++bus) {
     residuals.drawn_mva[static_cast<Eigen::Index>(residuals.zones[bus])] += drawn_mva[bus];
   }

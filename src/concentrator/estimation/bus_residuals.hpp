@@ -25,6 +25,7 @@ struct BusResiduals {
   Eigen::VectorXcd drawn_mva;
   std::vector<std::size_t> zones;  ///< By bus: the bus that holds its total.
   double pickup_mw = 0;            ///< How much more the modelled rotors give up.
+  double modelled_mvar = 0;        ///< The largest change of an unmetered unit's Mvar.
 
   /// `bus` holds a total, and comes first.
   std::vector<std::size_t> list_zone(Eigen::Index bus) const;

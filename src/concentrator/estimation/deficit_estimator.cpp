@@ -32,8 +32,11 @@ constexpr double max_flow_share = 1.6;
 constexpr double max_other_flow_share = 0.5;
 
 // The same errors leave up to these shares of a step and of the grid's load as Mvar.
-constexpr double max_step_mvar_share = 0.35;
-constexpr double max_load_mvar_share = 0.025;
+constexpr double max_step_mvar_share = 0.18;
+constexpr double max_load_mvar_share = 0.015;
+
+/// The error of a modelled unit's change of Mvar.
+constexpr double model_mvar_error_share = 0.5;
 
 /// Within its jump, the loss of the whole load would lower the mean voltage by at most this much.
 constexpr double max_dip_pu_per_load = 0.4;
@@ -104,9 +107,9 @@ void DeficitEstimator::fit_steps() {
     PowerStep& step = steps_[index];
     const auto jump = static_cast<Eigen::Index>(index - result_.first_step);
     if (!step.is_final) {
-      step.size = result_.fit.get_change(jump, jump + 1);
-      step.supply_mw = supply_sigmas * std::sqrt(result_.fit.covariance(jump, jump)) -
-                       result_.fit.levels_mw[jump];
+      step.size = result_.fit.sum_jumps(jump, jump + 1);
+      const PowerEstimate& level = result_.fit.earlier_levels[jump];
+      step.supply_mw = supply_sigmas * level.sigma_mw - level.mean_mw;
     }
   }
 }
@@ -118,25 +121,46 @@ PowerEstimate DeficitEstimator::sum_steps(std::size_t first, std::size_t end) co
            std::max(sum.sigma_mw, steps_[first].size.sigma_mw)};
   }
   const PowerEstimate rest =
-      first < end ? result_.fit.get_change(static_cast<Eigen::Index>(first - result_.first_step),
-                                           static_cast<Eigen::Index>(end - result_.first_step))
+      first < end ? result_.fit.sum_jumps(static_cast<Eigen::Index>(first - result_.first_step),
+                                          static_cast<Eigen::Index>(end - result_.first_step))
                   : PowerEstimate{};
   return {sum.mean_mw + rest.mean_mw, std::hypot(sum.sigma_mw, rest.sigma_mw)};
 }
 
-double DeficitEstimator::measure_earlier_imbalance_mw(SampleIndex index) const {
-  constexpr int window_count = count_samples(500ms);
-  double imbalance_mw = 0;
-  for (SampleIndex age = 0; age < window_count; ++age) {
-    const BalanceSample* sample =
-        find_by_index(recorder_.get_history(), index - schedule_.jump_count - age);
-    for (std::size_t unit = 0; sample != nullptr && unit < sample->units.size(); ++unit) {
-      if (recorder_.get_units().is_online(unit, sample->index)) {
-        imbalance_mw += sample->units[unit].model.get_extra_mw() / window_count;
+/// The means over the `count` samples until `last`.
+DeficitEstimator::Response DeficitEstimator::measure_response(SampleIndex last, int count) const {
+  Response response;
+  for (SampleIndex index = last - count + 1; index <= last; ++index) {
+    const BalanceSample* sample = find_by_index(recorder_.get_history(), index);
+    if (sample == nullptr) {
+      continue;
+    }
+    response.relief_mw += (sample->tabled_mw - sample->loads_mw.sum()) / count;
+    for (std::size_t unit = 0; unit < sample->units.size(); ++unit) {
+      if (recorder_.get_units().is_online(unit, index)) {
+        response.inertial_mw += sample->units[unit].get_inertial_mw() / count;
+        response.governor_mw += sample->units[unit].model.governor_mw / count;
       }
     }
   }
-  return imbalance_mw;
+  return response;
+}
+
+double DeficitEstimator::measure_earlier_imbalance_mw(SampleIndex index) const {
+  const Response response = measure_response(index - schedule_.jump_count, count_samples(500ms));
+  return response.inertial_mw + response.governor_mw;
+}
+
+/// Buses swing against the rotors, and a fault upsets the playback, so both must show the fall.
+double DeficitEstimator::measure_imbalance_mw(int count) const {
+  const SampleIndex now = get_newest_index();
+  const Response response = measure_response(now, count);
+  const double fall_mw = swing_model_->get_inertia(now) *
+                         get_trace().get_means().find_fall_hz_per_s(now - count, now).value_or(0);
+  const bool is_playback_valid =
+      find_by_index(recorder_.get_history(), now - count - count_samples(1s)) != nullptr;
+  return (is_playback_valid ? std::min(response.inertial_mw, fall_mw) : fall_mw) +
+         response.governor_mw + response.relief_mw;
 }
 
 void DeficitEstimator::begin_step(Kind kind, SampleIndex first_index) {
@@ -175,9 +199,13 @@ bool DeficitEstimator::detect_step() {
   }
   for (int age = 1; !is_detected && age <= std::min<SampleIndex>(max_count, 2); ++age) {
     const BalanceSample* earlier = find_by_index(history, newest - age);
-    for (Eigen::Index bus = 0; earlier != nullptr && bus < earlier->voltages_pu.size(); ++bus) {
+    const BalanceSample* earliest = find_by_index(history, newest - 2 * age);
+    for (Eigen::Index bus = 0;
+         earlier != nullptr && earliest != nullptr && bus < earlier->voltages_pu.size(); ++bus) {
+      const double decline_pu =
+          std::max(0.0, earliest->voltages_pu[bus] - earlier->voltages_pu[bus]);
       if (!earlier->is_missing[bus] && !history.back().is_missing[bus] &&
-          earlier->voltages_pu[bus] - history.back().voltages_pu[bus] > min_dip_pu) {
+          earlier->voltages_pu[bus] - history.back().voltages_pu[bus] > min_dip_pu + decline_pu) {
         is_detected = true;
         onset_age = age - 1;
       }
@@ -203,7 +231,7 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   infer_trips(step, *residuals);
   residuals = step.has_trip ? read_residuals() : residuals;
   double moved_mw = std::abs(step.size.mean_mw);
-  double unknown_mvar = 0;
+  double unknown_mvar = model_mvar_error_share * residuals->modelled_mvar;
   for (const TrippedUnit& trip : trips_) {
     if (trip.index > step.before_index - schedule_.jump_count) {
       moved_mw += std::abs(trip.output.mean_mw);
@@ -230,19 +258,32 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   const bool is_located =
       flow_mw > min_flow_share * size_mw && flow_mw < max_flow_share * size_mw &&
       flows_mw.maxCoeff() < max_other_flow_share * (flow_mw + moved_mw - size_mw);
+  if (flow_mw > min_flow_share / 2 * size_mw) {
+    step.likely_bus = bus;
+  }
+  step.may_be_trip =
+      is_located &&
+      std::ranges::any_of(
+          std::views::iota(std::size_t{0}, grid_->units.size()), [&](std::size_t unit) {
+            return residuals->zones[to_index(grid_->units[unit].bus)] ==
+                       static_cast<std::size_t>(bus) &&
+                   !recorder_.get_units().is_metered(recorder_.get_history().back(), unit);
+          });
   step.zone = is_located ? residuals->list_zone(bus) : std::vector<std::size_t>();
   if (step.kind != Kind::cleared) {
     step.kind = is_located ? Kind::located : Kind::unlocated;
-    return;
   }
-  step.may_return = !is_located;
-  for (const BalanceSample& sample : recorder_.get_history()) {
-    for (const std::size_t member : step.zone) {
-      step.may_return |=
-          sample.index > step.before_index && sample.index < step.last_index &&
-          sample.voltages_pu[static_cast<Eigen::Index>(member)] < fault_voltage_ratio;
+  double lowest_pu = 1;
+  for (SampleIndex index = step.first_index; index <= step.last_index + 1; ++index) {
+    const BalanceSample* sample = find_by_index(recorder_.get_history(), index);
+    for (Eigen::Index member = 0; sample != nullptr && member < sample->voltages_pu.size();
+         ++member) {
+      if (!is_located || residuals->zones[member] == step.zone.front()) {
+        lowest_pu = std::min(lowest_pu, sample->voltages_pu[member]);
+      }
     }
   }
+  step.may_return = lowest_pu < fault_voltage_ratio;
 }
 
 /// The newest step is a fault in `zone`. It may have spoiled the few samples of the step before.
@@ -302,10 +343,12 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   const SampleIndex newest = frame.buses.index;
   const SampleIndex missing_count = history.empty() ? 0 : newest - history.back().index - 1;
   const bool is_reread = std::abs(frame.reread_mw) > 0;
+  const bool is_upset = is_in_fault() || (!steps_.empty() && steps_.back().kind == Kind::cleared &&
+                                          newest <= steps_.back().last_index + 1);
   const bool has_undervoltage = std::ranges::any_of(
       frame.buses.voltages_pu,
       [this](float voltage_pu) { return voltage_pu < options_.undervoltage_pu; });
-  if (!recorder_.add_frame(std::move(frame))) {
+  if (!recorder_.add_frame(std::move(frame), is_upset)) {
     has_skipped_frame_ |= has_undervoltage;
     return;
   }
@@ -339,7 +382,8 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   if (!steps_.empty()) {
     PowerStep& step = steps_.back();
     const SampleIndex age = newest - step.last_index;
-    if (age > 0 && age <= location_count && step.kind != Kind::gap && step.kind != Kind::unread) {
+    if (age > 0 && age <= location_count && !step.has_certain_trip && step.kind != Kind::gap &&
+        step.kind != Kind::unread) {
       classify_step(step);
       fit_steps();
     }

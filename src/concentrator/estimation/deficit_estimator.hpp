@@ -33,6 +33,10 @@ class DeficitEstimator {
   /// What rotors and governors were supplying before sample `index`.
   double measure_earlier_imbalance_mw(SampleIndex index) const;
 
+  /// The load that would have to open for frequency to settle at nominal, by the swing equation
+  /// over the newest `count` samples.
+  double measure_imbalance_mw(int count) const;
+
   bool is_in_fault() const {
     return !steps_.empty() && steps_.back().kind == PowerStep::Kind::fault;
   }
@@ -52,6 +56,14 @@ class DeficitEstimator {
     SampleIndex index = 0;
   };
 
+  /// How the grid covers an imbalance.
+  struct Response {
+    double inertial_mw = 0;
+    double governor_mw = 0;
+    double relief_mw = 0;  ///< Load that voltage and frequency have removed.
+  };
+
+  Response measure_response(SampleIndex last, int count) const;
   void update_models();
   void fit_steps();
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);
@@ -64,6 +76,7 @@ class DeficitEstimator {
   void remove_inferred_trips(SampleIndex index);
   void check_claims();
   bool is_claim_confirmed(const TripClaim& claim) const;
+  PowerEstimate sum_recent_steps(SampleIndex index) const;
   void infer_trips(PowerStep& step, const BusResiduals& residuals);
   void apply_unit_status();
 

@@ -33,6 +33,11 @@ constexpr double unsupplied_log_odds = 3;
 /// much wider than any real one.
 constexpr double supplied_log_odds = -2;
 
+/// A trip is certain once the course of the balance has raised its odds to this, or after this many
+/// samples. A running machine swings within them, and a tripped one does not.
+constexpr double certain_log_odds = 11;
+constexpr int max_course_count = 6;
+
 }  // namespace
 
 void DeficitEstimator::add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index,
@@ -92,7 +97,7 @@ bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
   if (const auto residuals =
           compute_residuals(recorder_.get_context(), before.index, newest, newest);
       residuals && fall_mw > min_fall_mw &&
-      std::abs(residuals->get_drawn_mva(bus).real()) < (1 - min_confirmed_share) * fall_mw) {
+      std::abs(residuals->get_drawn_mva(bus)) < (1 - min_confirmed_share) * fall_mw) {
     return true;
   }
   if (newest - claim.index < schedule_.jump_count) {
@@ -104,11 +109,15 @@ bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
     return newest - claim.index >= schedule_.confirmation_count &&
            swing_model_->get_inertia(newest) * fall_hz_per_s > min_confirmed_share * output_mw;
   }
-  // A false claim leaves the unit's output as a surplus.
-  const std::size_t first =
-      std::ranges::lower_bound(steps_, before.index, {}, &PowerStep::last_index) - steps_.begin();
-  return (steps_.empty() || steps_.back().last_index < newest) &&
-         sum_steps(first, steps_.size()).mean_mw / output_mw > min_confirmed_share - 1;
+  const PowerEstimate change = sum_recent_steps(before.index);
+  return (change.mean_mw - 2 * change.sigma_mw) / output_mw > min_confirmed_share - 1;
+}
+
+/// A false claim leaves the unit's output as a surplus, beside what a fault before it has drawn.
+PowerEstimate DeficitEstimator::sum_recent_steps(SampleIndex index) const {
+  const auto first = std::ranges::lower_bound(steps_, index - ShedSchedule::max_fault_count, {},
+                                              &PowerStep::last_index);
+  return sum_steps(first - steps_.begin(), steps_.size());
 }
 
 void DeficitEstimator::check_claims() {
@@ -127,6 +136,12 @@ void DeficitEstimator::check_claims() {
       }
     }
   }
+  for (const TrippedUnit& trip : std::vector(trips_.begin(), trips_.end())) {
+    if (trip.is_inferred && units.is_metered(sample, trip.unit) &&
+        sample.units[trip.unit].meter.is_online == true) {
+      remove_inferred_trips(trip.index);
+    }
+  }
   std::erase_if(claims_, [&](const TripClaim& claim) {
     if (sample.units[claim.unit].meter.is_online == true ||
         !units.is_online(claim.unit, sample.index)) {
@@ -136,10 +151,14 @@ void DeficitEstimator::check_claims() {
       add_trip(claim.unit, claim.index, claim.index - 2, false);
       return true;
     }
-    const bool is_refuted = sample.index - claim.index >= schedule_.jump_count &&
-                            (steps_.empty() || steps_.back().last_index < sample.index);
+    const PowerEstimate change = sum_recent_steps(claim.index - 2);
+    const bool is_refuted =
+        sample.index - claim.index > ShedSchedule::lasting_loss_count ||
+        (sample.index - claim.index >= schedule_.jump_count &&
+         (change.mean_mw + 2 * change.sigma_mw) / sample.units[claim.unit].get_mechanical_mw() <
+             -min_confirmed_share);
     if (is_refuted) {
-      units.reject_meter(claim.unit, claim.index - 1);
+      recorder_.reject_meter(claim.unit, claim.index - 1);
       fit_steps();
     }
     return is_refuted;
@@ -154,8 +173,7 @@ void DeficitEstimator::infer_trips(PowerStep& step, const BusResiduals& residual
   const double largest_mw = residuals.drawn_mva.real().maxCoeff();
   std::map<std::size_t, std::pair<double, std::uint32_t>> candidates;  // By zone, with its misfit.
   for (std::uint32_t unit = 0; unit < before.units.size(); ++unit) {
-    if (recorder_.get_units().get_output(history.back(), unit).source !=
-        UnitOutput::Source::model) {
+    if (recorder_.get_units().get_output(history.back(), unit).source < UnitOutput::Source::model) {
       continue;
     }
     const BusId bus = grid_->units[unit].bus;
@@ -173,16 +191,27 @@ void DeficitEstimator::infer_trips(PowerStep& step, const BusResiduals& residual
   if (candidates.empty()) {
     return;
   }
+  const bool is_supplied =
+      step.supply_mw >
+      min_flow_ratio * before.units[candidates.begin()->second.second].get_model_mw();
   const double other_log_likelihood =
-      result_.fit.log_likelihood -
-      (step.size.mean_mw > step.supply_mw ? unsupplied_log_odds : supplied_log_odds);
+      result_.fit.log_likelihood - (is_supplied ? supplied_log_odds : unsupplied_log_odds);
   for (const auto& [zone, candidate] : candidates) {
     add_trip(candidate.second, step.first_index, step.before_index, true);
   }
   step.has_trip = true;
   fit_steps();
-  if (result_.fit.log_likelihood < other_log_likelihood) {
-    remove_inferred_trips(step.first_index);
+  const double log_odds = result_.fit.log_likelihood - other_log_likelihood;
+  if (log_odds < 0) {
+    return remove_inferred_trips(step.first_index);
+  }
+  const SampleIndex age = history.back().index - step.last_index;
+  step.has_certain_trip = step.kind == PowerStep::Kind::cleared
+                              ? age >= max_course_count && !is_supplied
+                              : age >= max_course_count || (age > 1 && log_odds > certain_log_odds);
+  for (TrippedUnit& trip : trips_) {
+    trip.is_certain = trip.index != step.first_index || !trip.is_inferred ? trip.is_certain
+                                                                          : step.has_certain_trip;
   }
 }
 
@@ -199,6 +228,7 @@ void DeficitEstimator::apply_unit_status() {
     }
   }
   for (TrippedUnit& trip : trips_) {
+    trip.is_certain |= !states_.get_states()[trip.unit].is_online;
     trip.is_inferred &= states_.get_states()[trip.unit].is_online;
   }
   for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {

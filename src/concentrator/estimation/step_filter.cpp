@@ -14,10 +14,9 @@ constexpr double unbounded_sigma_mw = 1e4;
 
 }  // namespace
 
-PowerEstimate LevelFit::get_change(Eigen::Index first, Eigen::Index end) const {
-  const double variance =
-      covariance(first, first) + covariance(end, end) - 2 * covariance(first, end);
-  return {levels_mw[end] - levels_mw[first], std::sqrt(std::max(variance, 0.0))};
+PowerEstimate LevelFit::sum_jumps(Eigen::Index first, Eigen::Index end) const {
+  const double variance = covariance.block(first, first, end - first, end - first).sum();
+  return {jumps_mw.segment(first, end - first).sum(), std::sqrt(std::max(variance, 0.0))};
 }
 
 LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps) {
@@ -31,19 +30,27 @@ LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const 
   Eigen::Matrix<double, measured_state_count, 1> loadings;
   Eigen::VectorXd gains(size);
   Eigen::Index count = measured_state_count;  // Of the states in use.
+  const auto add_change = [&](double sigma_mw, bool is_in_jump) {
+    const double variance = sigma_mw * sigma_mw;
+    covariance(level_state, level_state) += variance;
+    if (is_in_jump) {
+      covariance(count - 1, count - 1) += variance;
+      covariance(count - 1, level_state) += variance;
+      covariance(level_state, count - 1) += variance;
+    }
+  };
   const auto apply_jumps = [&](int index) {
-    for (; count < size && jumps[count - measured_state_count].index <= index; ++count) {
-      means[count] = means[level_state];
-      covariance.col(count) = covariance.col(level_state);
-      covariance.row(count) = covariance.row(level_state);
-      covariance(level_state, level_state) +=
-          std::pow(jumps[count - measured_state_count].sigma_mw, 2);
+    while (count < size && jumps[count - measured_state_count].index <= index) {
+      fit.earlier_levels.push_back(
+          {means[level_state], std::sqrt(covariance(level_state, level_state))});
+      add_change(jumps[count++ - measured_state_count].sigma_mw, true);
     }
   };
   for (int index = 0; index < std::ssize(equations); ++index) {
     const BalanceEquation& equation = equations[index];
     apply_jumps(index);
-    covariance(level_state, level_state) += std::pow(equation.drift_mw, 2);
+    add_change(equation.drift_mw,
+               count > measured_state_count && jumps[count - measured_state_count - 1].is_gradual);
     means[error_state] *= error_retention;
     covariance.row(error_state) *= error_retention;
     covariance.col(error_state) *= error_retention;
@@ -66,13 +73,8 @@ LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const 
   }
   apply_jumps(std::numeric_limits<int>::max());
 
-  std::vector<Eigen::Index> states;
-  for (Eigen::Index state = measured_state_count; state < size; ++state) {
-    states.push_back(state);
-  }
-  states.push_back(level_state);
-  fit.levels_mw = means(states);
-  fit.covariance = covariance(states, states);
+  fit.jumps_mw = means.tail(std::ssize(jumps));
+  fit.covariance = covariance.bottomRightCorner(std::ssize(jumps), std::ssize(jumps));
   return fit;
 }
 

@@ -26,18 +26,18 @@ struct BalanceEquation {
 struct LevelJump {
   int index = 0;
   double sigma_mw = 0;
+  bool is_gradual = false;  ///< It includes the level's drift until the next jump.
 };
 
-/// The joint distribution of the level before each jump, and at the newest equation.
 struct LevelFit {
-  Eigen::VectorXd levels_mw;
-  Eigen::MatrixXd covariance;
+  Eigen::VectorXd jumps_mw;
+  Eigen::MatrixXd covariance;                 ///< Of `jumps_mw`.
+  std::vector<PowerEstimate> earlier_levels;  ///< By jump, from the equations before it.
   std::vector<double> innovations;  ///< By equation, in standard deviations, or 0 if it is invalid.
   double log_likelihood = 0;
 
-  /// The change of the level from before jump `first` to before jump `end`. The number of jumps
-  /// stands for the newest equation.
-  PowerEstimate get_change(Eigen::Index first, Eigen::Index end) const;
+  /// The sum of the jumps from `first` to before `end`.
+  PowerEstimate sum_jumps(Eigen::Index first, Eigen::Index end) const;
 };
 
 /// A Kalman filter over `equations`. `jumps` ascend by index.

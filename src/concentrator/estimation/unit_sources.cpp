@@ -6,15 +6,15 @@ namespace {
 /// A live meter's noise makes this many equal readings in a row very unlikely.
 constexpr int frozen_count = 4;
 
-/// A phase jump has left the phasor filter after this many samples.
-constexpr int step_count = 3;
+/// A faulty reading is rejected from this many samples before it is noticed.
+constexpr int lookback_count = 4;
 
 /// Six standard deviations of the difference of two readings with 0.5% of noise.
 constexpr double max_noise_share = 0.04;
 
-/// A true step of one unit's output comes with steps of all modelled units that add up to more
-/// than this share of it.
-constexpr double min_grid_response_share = 0.3;
+/// A meter differs from its model by at most these multiples of the model's swing and error.
+constexpr double max_swing_ratio = 1.2;
+constexpr double max_upset_ratio = 3;
 
 /// The model's inertial power is wrong by about this share.
 constexpr float inertial_error_share = 0.2F;
@@ -22,9 +22,10 @@ constexpr float inertial_error_share = 0.2F;
 /// A swing fades with this time constant.
 constexpr float swing_retention = 1 - 1.0F / count_samples(500ms);
 
-/// A model misses the phase jumps of a gap, which is as if it had a swing of this share of its
-/// rating.
-constexpr float restart_swing_share = 1;
+// A model misses the phase jumps of a gap, and a fault's phasors are not those that the machine
+// sees. Its error is then these shares of its rating and of its swing.
+constexpr float gap_error_share = 0.15F;
+constexpr float fault_error_share = 0.7F;
 
 /// The setpoint follows a quiet meter within a few samples, and telemetry within seconds.
 constexpr float meter_gain = 0.25F;
@@ -47,7 +48,8 @@ UnitOutput UnitSources::get_output(const BalanceSample& sample, std::size_t unit
     return {UnitOutput::Source::meter, {values.meter.mw, values.meter.mvar}};
   }
   if (is_online(unit, sample.index)) {
-    return {UnitOutput::Source::model, {values.get_model_mw(), values.model.mvar}};
+    return {values.is_rigid() ? UnitOutput::Source::bus_frequency : UnitOutput::Source::model,
+            values.get_model_mva()};
   }
   return {};
 }
@@ -57,16 +59,23 @@ void UnitSources::set_trip(std::size_t unit, std::optional<SampleIndex> index) {
   ++revision_;
 }
 
-void UnitSources::reject_meter(std::size_t unit, SampleIndex index) {
+void UnitSources::reject_meter(std::size_t unit, SampleIndex index, BalanceHistory& history) {
   Record& record = units_[unit];
-  if (record.last_rejected_index != never || index < record.first_rejected_index) {
-    record.first_rejected_index = index;
-    record.last_rejected_index = never;
-    ++revision_;
+  if (record.last_rejected_index == never && index >= record.first_rejected_index) {
+    return;
+  }
+  record.first_rejected_index = index;
+  record.last_rejected_index = never;
+  ++revision_;
+  // The model has followed the faulty readings.
+  const auto first = std::ranges::lower_bound(history, index - 1, {}, &BalanceSample::index);
+  record.offset_mva = first == history.end() ? record.offset_mva : first->units[unit].offset_mva;
+  for (auto sample = first; sample != history.end(); ++sample) {
+    sample->units[unit].offset_mva = record.offset_mva;
   }
 }
 
-void UnitSources::check_meter(const BalanceHistory& history, const Grid& grid, std::size_t unit) {
+void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::size_t unit) {
   if (std::ssize(history) <= frozen_count ||
       history.end()[-frozen_count - 1].index + frozen_count < history.back().index) {
     return;
@@ -78,59 +87,70 @@ void UnitSources::check_meter(const BalanceHistory& history, const Grid& grid, s
         const MeterSample& earlier = sample.units[unit].meter;
         return earlier.mw == meter.mw && earlier.mvar == meter.mvar;
       })) {
-    return reject_meter(unit, newest.index - frozen_count + 1);
+    return reject_meter(unit, newest.index - frozen_count + 1, history);
   }
-  // Two samples must show the step, because the relays' readings can be a sample later.
-  const BalanceSample& before = history.end()[-step_count - 2];
-  const double before_mw = before.units[unit].meter.mw;
-  const double step_mw = std::min(std::abs(meter.mw - before_mw),
-                                  std::abs(history.end()[-2].units[unit].meter.mw - before_mw));
-  double response_mw = 0;
-  for (std::size_t other = 0; other < units_.size(); ++other) {
-    response_mw += is_online(other, newest.index) ? newest.units[other].swing_mw : 0;
-  }
-  if (step_mw > max_noise_share * grid.units[unit].rating_mva &&
-      response_mw < min_grid_response_share * step_mw &&
-      !newest.is_missing[to_index(grid.units[unit].bus)]) {
-    reject_meter(unit, before.index + 1);
+  // Two samples must disagree, because the relays' readings can be a sample later.
+  const std::size_t bus = to_index(grid.units[unit].bus);
+  const UnitValues& values = newest.units[unit];
+  const double tolerance_mw = max_noise_share * grid.units[unit].rating_mva +
+                              max_swing_ratio * values.swing_mw + max_upset_ratio * values.upset_mw;
+  if (std::all_of(
+          history.end() - 2, history.end(),
+          [&](const BalanceSample& sample) {
+            const UnitValues& item = sample.units[unit];
+            return item.meter.is_online == true && is_online(unit, sample.index) &&
+                   !sample.is_missing[bus] &&
+                   std::abs(item.meter.mw - item.get_model_mw()) >
+                       tolerance_mw +
+                           2 * std::abs((1 - sample.voltages_pu[static_cast<Eigen::Index>(bus)]) *
+                                        item.get_model_mw());
+          }) &&
+      newest.index - units_[unit].start_index > count_samples(500ms)) {
+    reject_meter(unit, newest.index - lookback_count, history);
   }
 }
 
-void UnitSources::add_sample(BalanceHistory& history, const Grid& grid) {
+void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_upset) {
   BalanceSample& sample = history.back();
   const bool follows_gap =
       history.size() > 1 && sample.index - history.end()[-2].index > ShedSchedule::min_outage_count;
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
-    const float earlier_mw = history.size() > 1 ? history.end()[-2].units[unit].swing_mw : 0;
-    const float unknown_mw = follows_gap ? restart_swing_share * grid.units[unit].rating_mva : 0;
-    sample.units[unit].swing_mw = std::max(
-        {std::abs(sample.units[unit].model.inertial_mw), swing_retention * earlier_mw, unknown_mw});
+    UnitValues& values = sample.units[unit];
+    const UnitValues& earlier = (history.size() > 1 ? history.end()[-2] : sample).units[unit];
+    values.swing_mw =
+        std::max(std::abs(values.model.inertial_mw), swing_retention * earlier.swing_mw);
+    values.upset_mw = std::max<float>(
+        {swing_retention * earlier.upset_mw, is_upset ? fault_error_share * values.swing_mw : 0,
+         follows_gap ? gap_error_share * static_cast<float>(grid.units[unit].rating_mva) : 0});
   }
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
     Record& record = units_[unit];
     UnitValues& values = sample.units[unit];
+    values.offset_mva = record.offset_mva;
     if (is_metered(sample, unit)) {
       check_meter(history, grid, unit);
     }
     const bool is_running = is_metered(sample, unit) && values.meter.is_online.value_or(false);
     if (is_running && !is_online(unit, sample.index) &&
-        (record.start_index == never || sample.index - record.trip_index > frozen_count)) {
+        (record.start_index == never ||
+         sample.index - record.trip_index > ShedSchedule::incident_count)) {
       record.start_index = sample.index;
       record.trip_index = never;
     }
     if (is_running) {
       const float noise_mw = max_noise_share / 4 * grid.units[unit].rating_mva;
-      const float error_ratio = inertial_error_share * values.swing_mw / noise_mw;
-      record.offset_mw += meter_gain / (1 + 100 * std::pow(error_ratio, 2.0F)) *
-                          (values.meter.mw - values.get_model_mw() - record.offset_mw);
+      const float error_ratio =
+          (inertial_error_share * values.swing_mw + values.upset_mw) / noise_mw;
+      record.offset_mva +=
+          meter_gain / (1 + 100 * error_ratio * error_ratio) *
+          (std::complex(values.meter.mw, values.meter.mvar) - values.get_model_mva());
     } else {
-      record.offset_mw *= offset_retention;
+      record.offset_mva.real(offset_retention * record.offset_mva.real());
     }
-    values.model.setpoint_mw += record.offset_mw;
   }
 }
 
-void UnitSources::apply_telemetry(const UnitStates& states, const BalanceHistory& history,
+void UnitSources::apply_telemetry(const UnitStates& states, BalanceHistory& history,
                                   const Grid& grid) {
   const SampleIndex index = to_sample_index(states.get_telemetry_time());
   const BalanceSample* sample = find_by_index(history, index);
@@ -150,12 +170,12 @@ void UnitSources::apply_telemetry(const UnitStates& states, const BalanceHistory
     const double inertial_mw = state.is_online ? values.model.inertial_mw : 0;
     const double tolerance_mw = max_disagreement_share * grid.units[unit].rating_mva;
     const double error_mw = std::abs(values.meter.mw - inertial_mw - state.output_mw);
-    if (values.swing_mw > tolerance_mw / 2 || std::abs(values.model.governor_mw) > tolerance_mw) {
+    if (values.swing_mw + values.upset_mw > tolerance_mw / 2 ||
+        std::abs(values.model.governor_mw) > tolerance_mw) {
       continue;
     }
     if (error_mw > tolerance_mw) {
-      reject_meter(unit, index);
-      record.offset_mw = 0;
+      reject_meter(unit, index, history);
     } else if (index > record.first_rejected_index && record.last_rejected_index == never) {
       record.last_rejected_index = history.back().index;
     }

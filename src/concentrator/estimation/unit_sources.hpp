@@ -11,7 +11,7 @@ using BalanceHistory = std::deque<BalanceSample>;
 
 /// A unit's electrical output, from the better of its two sources.
 struct UnitOutput {
-  enum class Source : std::uint8_t { none, meter, model };
+  enum class Source : std::uint8_t { none, meter, model, bus_frequency };
 
   Source source = Source::none;
   std::complex<double> mva;
@@ -24,16 +24,16 @@ class UnitSources {
   explicit UnitSources(std::size_t unit_count) : units_(unit_count) {}
 
   /// Completes the units of the newest sample of `history`, and checks their meters.
-  void add_sample(BalanceHistory& history, const Grid& grid);
+  void add_sample(BalanceHistory& history, const Grid& grid, bool is_upset);
 
   /// Starts the units that `states` shows online, and checks each meter against its output.
-  void apply_telemetry(const UnitStates& states, const BalanceHistory& history, const Grid& grid);
+  void apply_telemetry(const UnitStates& states, BalanceHistory& history, const Grid& grid);
 
   /// No value undoes a trip.
   void set_trip(std::size_t unit, std::optional<SampleIndex> index);
 
   /// The meter's readings from `index` on are ignored, until telemetry agrees with them.
-  void reject_meter(std::size_t unit, SampleIndex index);
+  void reject_meter(std::size_t unit, SampleIndex index, BalanceHistory& history);
 
   bool is_online(std::size_t unit, SampleIndex index) const {
     return index >= units_[unit].start_index && index < units_[unit].trip_index;
@@ -52,10 +52,10 @@ class UnitSources {
     SampleIndex trip_index = never;
     SampleIndex first_rejected_index = never;
     SampleIndex last_rejected_index = never;
-    float offset_mw = 0;  ///< The setpoint by the meter, less that by telemetry.
+    std::complex<float> offset_mva;
   };
 
-  void check_meter(const BalanceHistory& history, const Grid& grid, std::size_t unit);
+  void check_meter(BalanceHistory& history, const Grid& grid, std::size_t unit);
 
   std::vector<Record> units_;
   std::uint64_t revision_ = 0;

@@ -142,6 +142,7 @@ bool FrameBuilder::is_complete(const Slot& slot) const {
 GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) {
   GridFrame frame{.buses = {slot.index},
                   .tabled_mw = std::vector<float>(grid_->buses.size()),
+                  .is_heard = std::vector<bool>(grid_->buses.size()),
                   .meters = slot.meters};
   std::vector<BusSums> sums(grid_->buses.size());
   for (std::size_t index = 0; index < substations_.size(); ++index) {
@@ -151,6 +152,7 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
     for (const wire::SubstationReading& reading : slot.substations[index]) {
       if (reading.reporters() != 0) {
         state = {reading.open_breakers(), slot.index};
+        frame.is_heard[to_index(substation.bus)] = true;
         sums[to_index(substation.bus)].add_medians(reading);
         sums[to_index(substation.bus)].add_loads(reading, substation.feeders, ledger);
       }

@@ -21,6 +21,7 @@ struct GridFrame {
   BusFrame buses;
   std::vector<float> tabled_mw;  ///< By bus: its closed feeders, at nominal voltage and frequency.
   std::vector<float> load_ratios;   ///< By bus: measured over tabled load, or NaN.
+  std::vector<bool> is_heard;       ///< By bus: it has reports, even if none is usable.
   std::vector<MeterSample> meters;  ///< By unit.
   /// Load whose breakers moved while their substation was unheard, and that this frame first shows.
   float reread_mw = 0;

@@ -158,8 +158,8 @@ FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord&
   if (substation.read_time < deadline && (is_read || now < deadline + report_timeout_)) {
     const bool is_heard = now - std::max(record.operable_time, record.command_time) <
                           report_timeout_ + (now - substation.read_time);
-    return is_read && (is_commanded || (is_heard && !record.was_late)) ? FeederState::opening
-                                                                       : FeederState::pending;
+    return is_commanded || (is_read && is_heard && !record.was_late) ? FeederState::opening
+                                                                     : FeederState::pending;
   }
   if (is_commanded) {
     return substation.read_time >= deadline ? FeederState::stuck : FeederState::silent;
@@ -204,8 +204,11 @@ std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t or
          .load_mw = record.load_mw,
          .error_mw = static_cast<float>(std::max(error_mw, 0.0)),
          .is_unread = !record.opening_index && now - substation.arrival_time > report_timeout_,
-         .is_recent_opening =
-             now - record.round_expiry > late_relay_timeout &&
+         .was_in_round =
+             substation
+                 .read_time<std::max(record.round_expiry, record.command_time) + opening_time_,
+                            .is_recent_opening = now - record.round_expiry>
+                     late_relay_timeout &&
              now - std::max(record.command_time, loaded_time - (record.opening_index ? 0s : 1h)) <
                  report_timeout_});
   }

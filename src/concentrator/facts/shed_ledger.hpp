@@ -26,8 +26,9 @@ struct LedgerEntry {
   std::uint32_t rank = 0;
   FeederState state = FeederState::available;
   float load_mw = 0;
-  float error_mw = 0;      ///< How much more it may carry, because its load is not reported.
-  bool is_unread = false;  ///< No relay that is heard reads its breaker.
+  float error_mw = 0;         ///< How much more it may carry, because its load is not reported.
+  bool is_unread = false;     ///< No relay that is heard reads its breaker.
+  bool was_in_round = false;  ///< A round has counted it since its breaker was last read.
   bool is_recent_opening = false;  ///< Its relay has just opened it, with no round.
 };
 

@@ -1,0 +1,235 @@
+#pragma once
+
+#include <numeric>
+
+#include "concentrator/decision/fleet_monitor.hpp"
+#include "sim/plant/plant.hpp"
+#include "sim/scenario/plant_schedule.hpp"
+#include "sim/scenario/relay_selection.hpp"
+#include "sim/scenario/scenario_executor.hpp"
+#include "sim/verdict/verdict.hpp"
+
+namespace zomara {
+
+/// Closes the loop of a plant through one `FleetMonitor`, with ideal relays and tables, and no
+/// network. It needs no response models, so it runs many times faster than a study. A relay with
+/// any fault neither reports nor trips.
+class FleetRig {
+ public:
+  explicit FleetRig(Scenario scenario)
+      : scenario_(std::move(scenario)),
+        grid_(*scenario_.grid),
+        plant_(grid_, scenario_.plant, time_zero - warm_up_time),
+        monitor_(grid_, scenario_.options, 0, 2),
+        command_times_(grid_.feeders.size(), distant_past) {
+    for (std::size_t index = 0; index < grid_.feeders.size(); ++index) {
+      ranking_.push_back(to_id<FeederId>(index));
+    }
+    // Consecutive feeders share a substation, so this key spreads equal prices.
+    std::ranges::sort(ranking_, {}, [this](FeederId feeder) {
+      return std::pair(grid_[feeder].continuity_price, to_index(feeder) * 0x9e3779b9U);
+    });
+    selections_ = select_relays(scenario_, ranking_);
+    for (SchedulePlantEvent& entry : make_plant_schedule(scenario_, selections_, time_zero)) {
+      plant_.schedule_event(entry.time, std::move(entry.event));
+    }
+    for (const std::optional<double>& output_mw : scenario_.plant.get_unit_outputs()) {
+      telemetry_.add_is_online(output_mw.has_value());
+      telemetry_.add_output_mw(static_cast<float>(output_mw.value_or(0)));
+    }
+    telemetry_.set_measured_ns(to_nanoseconds(plant_.get_time() - 1s));
+  }
+
+  /// Returns the verdict on shed and frequency.
+  Verdict run_scenario() {
+    while (plant_.get_time() < time_zero + from_seconds(scenario_.duration_s)) {
+      plant_.advance_sample();
+      telemetry_ = plant_.get_telemetry().value_or(telemetry_);
+      const GridTime now = plant_.get_time() + delivery_time;
+      if (record_.tables.empty() || plant_.get_time().time_since_epoch() % 1s == 0s) {
+        send_table(now);
+      }
+      const std::vector<bool> is_failed = list_failed_relays();
+      send_readings(now, is_failed);
+      // A frame that lacks a reading is taken at the second call.
+      for (const GridTime time : {now, now + 3 * sample_period / 4}) {
+        Outbox outbox;
+        monitor_.handle_timer(time, outbox);
+        follow_rounds(time, outbox, is_failed);
+      }
+    }
+    append_plant_rows(plant_.get_record(), time_zero, record_);
+    record_.initial_ranking = ranking_;
+    return judge_shed(scenario_, record_);
+  }
+
+  const RunRecord& get_record() const { return record_; }
+
+ private:
+  static constexpr GridTime time_zero{100s};
+  static constexpr Duration warm_up_time = 1s;
+  static constexpr Duration delivery_time = 4ms;
+
+  std::vector<bool> list_failed_relays() const {
+    std::vector<bool> is_failed(grid_.feeders.size());
+    const double time_s = to_seconds(plant_.get_time() - time_zero);
+    for (std::size_t index = 0; index < selections_.size(); ++index) {
+      const ScenarioEvent& event = scenario_.events[index];
+      if (event.is_node_fault() && event.type != EventType::breaker_stuck && event.at_s <= time_s &&
+          time_s < scenario_.get_end_s(event)) {
+        for (const FeederId feeder : selections_[index]) {
+          is_failed[to_index(feeder)] = true;
+        }
+      }
+    }
+    return is_failed;
+  }
+
+  bool is_open(FeederId feeder) const {
+    return plant_.get_samples()[to_index(feeder)].breakers[grid_[feeder].breaker_index].is_open;
+  }
+
+  void send_table(GridTime now) {
+    auto slice = std::make_shared<wire::TableSlice>();
+    wire::TableHeader& header = *slice->mutable_header();
+    wire::GridModel model;
+    model.set_id(1);
+    model.mutable_bus_load_mw()->Resize(static_cast<int>(grid_.buses.size()), 0);
+    for (std::size_t index = 0; index < ranking_.size(); ++index) {
+      const FeederId feeder = ranking_[index];
+      const auto load_mw = static_cast<float>(is_open(feeder) ? 0 : plant_.get_feeder_mw(feeder));
+      wire::TableRow& row = *slice->add_rows();
+      row.set_feeder(to_index(feeder));
+      row.set_state(grid_[feeder].is_sheddable && load_mw > 0 ? wire::FEEDER_ARMED
+                                                              : wire::FEEDER_DISARMED);
+      row.set_load_mw(load_mw);
+      row.add_positions()->set_rank(index + 1);
+      header.set_load_mw(header.load_mw() + load_mw);
+      model.mutable_bus_load_mw()->at(static_cast<int>(to_index(grid_[feeder].bus))) += load_mw;
+    }
+    for (const Unit& unit : grid_.units) {
+      wire::ModelUnit& entry = *model.add_units();
+      entry.set_kinetic_energy_mw_s(static_cast<float>(unit.get_kinetic_energy_mw_s()));
+      entry.set_max_mw(static_cast<float>(unit.max_mw));
+      entry.set_droop_pu(static_cast<float>(unit.droop_pu));
+      entry.set_primary_response_mw(static_cast<float>(unit.primary_response_mw));
+      entry.set_servo_time_s(static_cast<float>(unit.servo_time_s));
+      entry.set_turbine_time_s(static_cast<float>(unit.turbine_time_s));
+    }
+    for (const std::uint32_t unit : list_tabled_units(grid_)) {
+      header.set_online_units(header.online_units() |
+                              std::uint64_t{telemetry_.is_online(static_cast<int>(unit))}
+                                  << model.tabled_units_size());
+      header.add_unit_output_mw(telemetry_.output_mw(static_cast<int>(unit)));
+      model.add_tabled_units(unit);
+    }
+    header.set_planned_ns(to_nanoseconds(now));
+    header.set_telemetry_ns(telemetry_.measured_ns());
+    header.set_feeder_count(ranking_.size());
+    header.add_orders()->set_order_id(1);
+    if (record_.tables.empty()) {
+      monitor_.set_model(model);
+    }
+    monitor_.handle_slice(now, slice);
+    const double time_s = to_seconds(now - time_zero);
+    record_.tables.push_back({TableVersion{record_.tables.size() + 1}, time_s, time_s});
+  }
+
+  /// Sets the masks of the breakers that the relay of `feeder` can trip.
+  void set_masks(GridTime now, FeederId feeder, ProtectionStatus& status) const {
+    for (const FeederId other : grid_[grid_[feeder].substation].feeders) {
+      const std::uint64_t breaker = std::uint64_t{1} << grid_[other].breaker_index;
+      const Duration command_age = now - command_times_[to_index(other)];
+      if (is_open(other)) {
+        status.open_breakers |= breaker;
+      } else if (other == feeder || scenario_.options.backup_trip) {
+        status.commanded_breakers |= command_age < 120ms ? breaker : 0;
+        status.operable_breakers |= command_age > 10s && grid_[other].is_sheddable ? breaker : 0;
+      }
+    }
+  }
+
+  void send_readings(GridTime now, const std::vector<bool>& is_failed) {
+    std::vector<bool> has_link(grid_.buses.size());
+    for (const Substation& substation : grid_.substations) {
+      for (const FeederId feeder : substation.feeders) {
+        const Sample& sample = plant_.get_samples()[to_index(feeder)];
+        if (is_failed[to_index(feeder)] || std::isnan(sample.frequency_hz)) {
+          continue;
+        }
+        has_link[to_index(substation.bus)] = true;
+        ProtectionStatus status{.is_connected = true};
+        set_masks(now, feeder, status);
+        status.is_sample_valid =
+            sample.voltage_pu > scenario_.options.undervoltage_pu &&
+            std::abs(sample.frequency_hz / scenario_.options.nominal_hz - 1) < 0.1;
+        monitor_.handle_report(now,
+                               {.sample_time = sample.time,
+                                .feeder = feeder,
+                                .frequency_hz = static_cast<float>(sample.frequency_hz),
+                                .voltage_pu = static_cast<float>(sample.voltage_pu),
+                                .load_mw = static_cast<float>(plant_.get_feeder_mw(feeder)),
+                                .sampled_load_mw = static_cast<float>(sample.load_mw),
+                                .protection = status},
+                               false);
+      }
+    }
+    for (std::size_t unit = 0; scenario_.options.unit_meters && unit < grid_.units.size(); ++unit) {
+      const UnitSample& sample = plant_.get_unit_samples()[unit];
+      const BusId bus = grid_.units[unit].bus;
+      if (sample.status != UnitStatus::missing &&
+          (has_link[to_index(bus)] ||
+           std::ranges::count(grid_.substations, bus, &Substation::bus) == 0)) {
+        wire::MeterReading reading;
+        reading.set_sample_index(to_sample_index(plant_.get_time()));
+        reading.set_is_online(sample.status == UnitStatus::online);
+        reading.add_output_mw(sample.output_mw);
+        reading.add_output_mvar(sample.output_mvar);
+        monitor_.handle_meter_reading(now, to_id<UnitId>(unit), reading);
+      }
+    }
+  }
+
+  void follow_rounds(GridTime now, const Outbox& outbox, const std::vector<bool>& is_failed) {
+    const auto message = std::ranges::find_if(outbox, [now](const OutgoingMessage& outgoing) {
+      return now < to_grid_time(outgoing.message->incident_summary().round().expiry_ns());
+    });
+    if (message == outbox.end()) {
+      return;
+    }
+    const wire::IncidentSummary& summary = message->message->incident_summary();
+    std::vector<std::uint32_t> excluded(summary.excluded_feeders_size());
+    std::partial_sum(summary.excluded_feeders().begin(), summary.excluded_feeders().end(),
+                     excluded.begin());
+    const auto is_running = [&](FeederId feeder) { return !is_failed[to_index(feeder)]; };
+    for (const FeederId feeder : std::span(ranking_).first(summary.round().rank())) {
+      const bool has_relay =
+          scenario_.options.backup_trip
+              ? std::ranges::any_of(grid_[grid_[feeder].substation].feeders, is_running)
+              : is_running(feeder);
+      if (has_relay && grid_[feeder].is_sheddable && plant_.get_feeder_mw(feeder) > 0 &&
+          !is_open(feeder) && now - command_times_[to_index(feeder)] > 10s &&
+          !std::ranges::binary_search(excluded, to_index(feeder))) {
+        command_times_[to_index(feeder)] = now;
+        const BreakerState breaker =
+            plant_.get_samples()[to_index(feeder)].breakers[grid_[feeder].breaker_index];
+        plant_.command_breaker(now + 2ms, {.feeder = feeder,
+                                           .table_version = record_.tables.back().version,
+                                           .operation_count = breaker.operation_count,
+                                           .expiry = now + 100ms});
+      }
+    }
+  }
+
+  Scenario scenario_;
+  const Grid& grid_;
+  Plant plant_;
+  FleetMonitor monitor_;
+  std::vector<FeederId> ranking_;
+  std::vector<std::vector<FeederId>> selections_;  ///< By event.
+  std::vector<GridTime> command_times_;            ///< By feeder.
+  wire::UnitTelemetry telemetry_;
+  RunRecord record_;
+};
+
+}  // namespace zomara
