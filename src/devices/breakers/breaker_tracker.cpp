@@ -68,7 +68,7 @@ void BreakerTracker::apply_position(const Poll& poll, GridTime first_read_time) 
   if (poll.reading.is_open && !evidence_.movements.is_open()) {
     const OpeningAttribution attribution = attribute_opening(poll, first_read_time, evidence_);
     verdict_.apply_event(attribution.event);
-    if (attribution.may_precede_trip) {
+    if (attribution.may_be_local) {
       verdict_.apply_event(OpeningVerdict::ObservationLost{});
     }
     if (attribution.event.is_explained) {
@@ -248,6 +248,8 @@ BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) con
                                              std::min(sample_time, now));
   BreakerStatus status = evidence_.movements.get_status(sample_time, now);
   status.is_known = status.is_known && is_reading_current && !has_uncounted_opening;
+  // A successor that took this count as saved would not ask the leader for the counter's baseline.
+  status.is_saved = status.is_saved && !(has_uncounted_opening && counter_.has_polling_gap());
   return status;
 }
 

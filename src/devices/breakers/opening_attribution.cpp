@@ -28,17 +28,24 @@ OpeningAttribution attribute_opening(const Poll& poll, GridTime read_time,
                             evidence.command.explains_opening(time) && !is_refuted_by_load &&
                             time <= deadline + device_timeout;
   const Duration timing_error = read_time - std::min(evidence.polls.get_request_time(), time);
+  // While a trip is pending, the previous gateway's known samples are up to two periods after its
+  // poll.
   const GridTime closed_time = evidence.polls.get_newest_poll()
                                    ? evidence.polls.get_request_time()
-                                   : evidence.polls.get_observed_time();
+                                   : evidence.polls.get_observed_time() - 2 * sample_period;
   const bool needs_load =
       is_explained && (time > deadline || (!interruption_time && closed_time < write_time));
+  const bool may_precede_trip =
+      interruption_time && evidence.load.get_last_load_time() < write_time;
+  // The closed readings since the load stopped were late contacts, or a real reclosing.
+  const bool may_follow_reclosing =
+      !poll.reading.counter &&
+      read_time - time >= CurrentMonitor::min_reclosing_time + min_closed_time;
   return {.event = {is_explained, timing_error <= max_timing_error,
                     needs_load ? std::optional(OpeningVerdict::TripInterval{write_time, deadline})
                                : std::nullopt},
           .time = time,
-          .may_precede_trip =
-              is_explained && interruption_time && evidence.load.get_last_load_time() < write_time};
+          .may_be_local = is_explained && (may_precede_trip || may_follow_reclosing)};
 }
 
 bool may_have_reopened(const Poll& poll, const BreakerEvidence& evidence,

@@ -10,8 +10,9 @@ namespace zomara {
 struct OpeningAttribution {
   OpeningVerdict::OpeningRead event;
   GridTime time;  ///< Of the earliest evidence of the opening.
-  /// The samples had a gap at the trip's write, so the load may have stopped before it.
-  bool may_precede_trip = false;
+  /// The trip explains it, but so does a local opening in a gap of the samples before the write, or
+  /// after a reclosing.
+  bool may_be_local = false;
 };
 
 /// Describes an opening that `poll` shows, and the poll of `read_time` was the first to show.

@@ -124,6 +124,29 @@ INSTANTIATE_TEST_SUITE_P(Wirings, DeviceExploration,
                                                           Supervision::interlock,
                                                           Supervision::none)));
 
+// Each of these broke an invariant, and has more disturbances than the default exploration.
+TEST(DeviceHistory, KeepsTheInvariantsThroughThreeDisturbances) {
+  using enum Disturbance;
+  using History = std::vector<std::pair<Disturbance, Duration>>;
+  for (const auto& [has_counter, history] : std::vector<std::pair<bool, History>>{
+           {false, {{device_outage, 20ms}, {stream_outage, 600ms}, {crew_closes_and_opens, 1s}}},
+           {true, {{crew_opens, -40ms}, {slow_read, -40ms}, {failover, 40ms}}},
+           {true, {{reboot_with_empty_disk, 80ms}, {crew_closes, 400ms}, {failover, 800ms}}}}) {
+    SwitchingModel model({has_counter, true, Supervision::interlock});
+    for (const auto& [disturbance, offset] : history) {
+      while (model.get_offset() < offset) {
+        model.run_step();
+      }
+      model.apply_disturbance(disturbance);
+    }
+    while (!model.is_settled()) {
+      model.run_step();
+    }
+    model.check_final_state();
+    EXPECT_EQ(model.get_violation(), "") << disturbance_names.at(to_index(history[0].first));
+  }
+}
+
 TEST(PlantedDeviceFault, EachIsFound) {
   using enum PlantedFault;
   constexpr std::string_view wrong_closing = "a locally opened breaker is closed";

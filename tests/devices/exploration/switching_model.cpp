@@ -134,7 +134,7 @@ void SwitchingModel::run_step() {
 
 void SwitchingModel::stop_gateway(Duration duration) {
   // The device has received this write, and executes it whether or not anybody awaits its response.
-  if (gateway_->request && gateway_->request->is_executed_late) {
+  if (gateway_->request && gateway_->request->write) {
     execute_write(*gateway_->request->write);
   }
   gateway_.reset();
@@ -175,7 +175,11 @@ void SwitchingModel::post_command(const BreakerCommand& command) {
     gateway_->pulses.queue_command(now_, command, gateway_->tracker);
   }
   if (command.operation == BreakerOperation::open && now_ <= command.expiry) {
-    trip_window_end_ = std::max(trip_window_end_, now_ + max_trip_time);
+    if (trip_windows_.empty() || now_ > trip_windows_.back().second) {
+      // A successor knows the time of a command only to within one step.
+      trip_windows_.emplace_back(now_ - sample_period, now_);
+    }
+    trip_windows_.back().second = std::max(trip_windows_.back().second, now_ + max_trip_time);
   }
 }
 
@@ -218,7 +222,7 @@ void SwitchingModel::run_driver() {
   }
   for (const BreakerOperation operation : {BreakerOperation::open, BreakerOperation::close}) {
     if (gateway.pulses.is_pulse_complete(operation, now_)) {
-      gateway.request = {now_, now_, {}, OutputWrite{.operation = operation}, true};
+      gateway.request = {now_, now_, {}, OutputWrite{.operation = operation}};
       finish_request();
     }
   }
@@ -240,10 +244,11 @@ void SwitchingModel::begin_read() {
       .is_close_blocked = options_.supervision == Supervision::inputs &&
                           breaker_.is_close_blocked &&
                           !is_planted(PlantedFault::ignores_close_block)};
-  gateway_->request = {now_, now_ + (disturbance ? slow_response_time : 0s), reading};
-  const std::uint32_t movement_count = count_movements(breaker_.state);
-  may_miss_opening_ |= movement_count > read_movement_count_ + 1;
-  read_movement_count_ = movement_count;
+  gateway_->request = {now_,
+                       now_ + (disturbance ? slow_response_time : 0s),
+                       reading,
+                       {},
+                       count_movements(breaker_.state)};
   if (!disturbance) {
     finish_request();
   }
@@ -265,6 +270,7 @@ bool SwitchingModel::begin_pulse() {
   if (!write) {
     return false;
   }
+  activity_time_ = std::max(activity_time_, now_);
   // An automatic trip may wait for a device that keeps responding.
   const bool may_wait =
       write->operation == BreakerOperation::open && now_ - read_response_time_ <= device_timeout;
@@ -272,18 +278,18 @@ bool SwitchingModel::begin_pulse() {
   if (write->operation == BreakerOperation::close) {
     check_closing();
   } else {
-    trip_window_end_ = now_ + response_timeout + max_trip_time;
+    trip_windows_.back().second = now_ + response_timeout + max_trip_time;
   }
   const std::optional<Disturbance> disturbance =
       now_ < device_outage_end_ ? Disturbance::lost_write
                                 : std::exchange(write_disturbance_, std::nullopt);
   if (!disturbance) {
-    gateway.request = {now_, now_, {}, write, true};
+    gateway.request = {now_, now_, {}, write};
     finish_request();
   } else if (disturbance == Disturbance::refused_write) {
     gateway.pulses.finish_write(now_, *write, WriteResponse::refused, gateway.tracker);
   } else if (disturbance == Disturbance::slow_write) {
-    gateway.request = {now_, now_ + slow_response_time, {}, write, true};
+    gateway.request = {now_, now_ + slow_response_time, {}, write};
   } else {
     gateway.request = {now_, now_ + response_timeout};
     if (disturbance == Disturbance::lost_write_response) {
@@ -316,7 +322,7 @@ void SwitchingModel::finish_request() {
       gateway.tracker.set_write_result(now_, WriteResult::unsent);
     }
     if (request.write->is_on && request.write->operation == BreakerOperation::open) {
-      trip_window_end_ = now_ + max_trip_time;
+      trip_windows_.back().second = now_ + max_trip_time;
     }
     gateway.has_acknowledged_close |= is_close;
   } else if (request.reading) {
@@ -328,6 +334,8 @@ void SwitchingModel::finish_request() {
     read_response_time_ = now_;
     gateway.tracker.add_response(now_);
     if (gateway.debouncer.accept_position(now_, request.reading->is_open)) {
+      may_miss_opening_ |= request.movement_count > read_movement_count_ + 1;
+      read_movement_count_ = request.movement_count;
       gateway.tracker.add_reading(now_, *request.reading, now_ - request.start_time);
     }
   }
@@ -389,8 +397,11 @@ void SwitchingModel::check_closing() {
   const bool follows_poll = movement.time > read_request_time_ && now_ == read_response_time_;
   // The interlock in the close circuit covers an opening with the inputs of the trip's own.
   const bool is_interlocked =
-      options_.supervision == Supervision::interlock && breaker_.state.operation_count == 1 &&
-      movement.time >= trip_time - sample_period && movement.time <= trip_window_end_;
+      options_.supervision == Supervision::interlock &&
+      (breaker_.state.operation_count == 1 || !options_.has_counter) &&
+      std::ranges::any_of(trip_windows_, [&](const auto& window) {
+        return window.first <= movement.time && movement.time <= window.second;
+      });
   // An operator who names a feeder answers for what happened to it before. Without a counter,
   // the name also covers a closing and an opening between two polls within `device_timeout`.
   const bool is_named = options_.supervision == Supervision::none &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "common/bus/layout.hpp"
 #include "devices/breakers/contact_debouncer.hpp"
@@ -115,7 +116,7 @@ class SwitchingModel {
     GridTime end_time;
     std::optional<BreakerReading> reading;
     std::optional<OutputWrite> write;
-    bool is_executed_late = false;
+    std::uint32_t movement_count = 0;  ///< The true one, when `reading` was taken.
   };
 
   /// What a crash destroys.
@@ -170,12 +171,13 @@ class SwitchingModel {
   GridTime device_outage_end_;
   GridTime stream_outage_end_;
   GridTime disk_stall_end_;
-  GridTime activity_time_;  ///< The end of the newest disturbance or movement.
+  GridTime activity_time_;  ///< The end of the newest disturbance or write.
 
   // Only the invariants read these.
   GridTime read_request_time_;  ///< Of the newest poll that the gateway received.
   GridTime read_response_time_;
-  GridTime trip_window_end_;
+  /// For each trip: the times between which it can have opened the breaker.
+  std::vector<std::pair<GridTime, GridTime>> trip_windows_;
   std::uint32_t read_movement_count_ = 0;
   bool was_read_open_ = false;
   bool is_cycle_in_short_gap_ = false;
