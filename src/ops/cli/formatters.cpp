@@ -305,8 +305,9 @@ std::string format_restore(const Json& state) {
   if (std::ranges::any_of(state.at("items"),
                           [](const Json& item) { return item.at("exclusion") == "unobserved"; })) {
     text +=
-        "\nAn unobserved breaker may have been closed and opened locally while it could not be "
-        "read.\nConfirm that it is safe to close, then name it with --feeders.\n";
+        "\nAn unobserved breaker may have been operated locally: it could not be read, was under "
+        "local control,\nor has no remote_point and lockout_point in points.csv.\n"
+        "Confirm that it is safe to close, then name it with --feeders.\n";
   }
   if (!state.at("items").empty()) {
     text += "\nThis command changed nothing. To restore, add --all, --mw or --feeders.\n";

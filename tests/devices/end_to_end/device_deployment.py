@@ -44,9 +44,9 @@ def serve_devices(servers):
 def declare_close_interlocks(path):
     """The simulated devices have no inputs for local control. With this declaration `restore --all`
     closes their breakers, so the tests judge whether it closes the right ones."""
-    header, *rows = path.read_text().splitlines()
-    path.write_text(f"{header},remote_point,lockout_point\n"
-                    + "".join(f"{row},interlocked,interlocked\n" for row in rows))
+    header, *rows = path.read_text().splitlines(keepends=True)
+    path.write_text(header.replace(",", ",remote_point,lockout_point,", 1)
+                    + "".join(row.replace(",", ",interlocked,interlocked,", 1) for row in rows))
 
 
 class DeviceDeployment(contextlib.ExitStack):
