@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <span>
 
 namespace zomara {
 namespace {
@@ -32,10 +33,11 @@ bool is_valid_grid(const wire::GridModel& grid) {
   return std::ranges::all_of(grid.units(), is_valid_unit) &&
          std::ranges::all_of(grid.tabled_units(), is_unit) &&
          std::ranges::all_of(grid.hypotheses(), is_valid_hypothesis) &&
-         std::ranges::all_of(grid.sources(), is_valid_hypothesis);
+         std::ranges::all_of(grid.sources(), is_valid_hypothesis) &&
+         std::ranges::all_of(grid.incident_sources(), is_valid_hypothesis);
 }
 
-bool is_finite_signature(const Signature& signature) {
+bool is_finite_signature(std::span<const SignatureRow> signature) {
   return std::ranges::all_of(signature, [](const SignatureRow& row) {
     return std::isfinite(row.mean + row.residual.get_value() + row.scale.get_value());
   });
@@ -43,6 +45,11 @@ bool is_finite_signature(const Signature& signature) {
 
 bool is_finite_response(const StepResponse& response) {
   return is_finite_signature(response.loss) && is_finite_signature(response.shed);
+}
+
+bool is_finite_incident(const IncidentResponse& response) {
+  return is_finite_signature(response.loss) && is_finite_signature(response.shed) &&
+         is_finite_signature({&response.surplus, 1});
 }
 
 }  // namespace
@@ -57,6 +64,10 @@ std::string serialize_response_model(const ResponseModel& model) {
   if (!model.step_responses.empty()) {
     message.set_step_responses(model.step_responses.data(),
                                model.step_responses.size() * sizeof(StepResponse));
+  }
+  if (!model.incident_responses.empty()) {
+    message.set_incident_responses(model.incident_responses.data(),
+                                   model.incident_responses.size() * sizeof(IncidentResponse));
   }
   return message.SerializeAsString();
 }
@@ -80,7 +91,9 @@ std::shared_ptr<const ResponseModel> parse_response_model(std::string_view conte
   const std::string& bytes = message.signatures();
   if (!is_valid_grid(message.grid()) ||
       bytes.size() != message.grid().hypotheses_size() * sizeof(Signature) ||
-      message.step_responses().size() != message.grid().sources_size() * sizeof(StepResponse)) {
+      message.step_responses().size() != message.grid().sources_size() * sizeof(StepResponse) ||
+      message.incident_responses().size() !=
+          message.grid().incident_sources_size() * sizeof(IncidentResponse)) {
     return reject("the response model has an invalid unit, hypothesis or signature count");
   }
   auto model = std::make_shared<ResponseModel>();
@@ -90,8 +103,12 @@ std::shared_ptr<const ResponseModel> parse_response_model(std::string_view conte
   model->step_responses.resize(model->grid.sources_size());
   message.step_responses().copy(reinterpret_cast<char*>(model->step_responses.data()),
                                 message.step_responses().size());
+  model->incident_responses.resize(model->grid.incident_sources_size());
+  message.incident_responses().copy(reinterpret_cast<char*>(model->incident_responses.data()),
+                                    message.incident_responses().size());
   if (!std::ranges::all_of(model->signatures, is_finite_signature) ||
-      !std::ranges::all_of(model->step_responses, is_finite_response)) {
+      !std::ranges::all_of(model->step_responses, is_finite_response) ||
+      !std::ranges::all_of(model->incident_responses, is_finite_incident)) {
     return reject("the response model has a signature value that is not finite");
   }
   return model;

@@ -52,11 +52,35 @@ struct StepResponse {
   Signature shed;
 };
 
+/// An incident response covers one second, which is most of a period of the slowest swing.
+inline constexpr int incident_response_length = 50;
+
+/// The loss of one source and its shed, for each MW and at every sample. All rows share their
+/// factors, so what a relay learns from the loss also predicts the shed and the surplus.
+struct IncidentResponse {
+  /// For each sample, the change of frequency in Hz and then of the voltage's logarithm.
+  using Rows = std::array<SignatureRow, 2 * incident_response_length>;
+
+  Rows loss;
+  /// What a shed adds from its first opening, or a fault's clearing, or a line's reclosing. Each
+  /// residual is that of the sum with `loss`.
+  Rows shed;
+  /// The surplus that remains once as much load is shed, because voltages and line losses change.
+  SignatureRow surplus;
+};
+
+/// False for an incident source that is a short circuit or a line opening.
+inline bool is_loss(const wire::Hypothesis& source) {
+  return !source.is_short_circuit() && !source.has_opened_line();
+}
+
 /// What each credible loss looks like at one bus.
 struct ResponseModel {
   wire::GridModel grid;
   std::vector<Signature> signatures;         ///< By hypothesis.
   std::vector<StepResponse> step_responses;  ///< By source.
+  /// By incident source. Empty unless `SystemOptions::measured_decision` is set.
+  std::vector<IncidentResponse> incident_responses;
 };
 
 std::string serialize_response_model(const ResponseModel& model);

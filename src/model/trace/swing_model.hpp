@@ -28,6 +28,7 @@ class SwingModel {
   /// The unit gives no inertia and no response from `index` on. No value undoes that.
   void set_trip(std::size_t unit, std::optional<SampleIndex> index);
 
+  std::size_t get_unit_count() const { return governors_.size(); }
   bool is_online(std::size_t unit, SampleIndex index) const {
     return index < governors_[unit].trip_index;
   }

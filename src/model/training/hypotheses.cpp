@@ -27,9 +27,8 @@ constexpr double size_margin = 1.1;
 constexpr double unit_probability = 0.7;
 constexpr double offline_unit_weight = 0.02;  ///< It may have started since the telemetry.
 
-// A relay's fit takes time in proportion to these.
+/// A relay's fit takes time in proportion to this.
 constexpr std::size_t max_unit_source_count = 16;
-constexpr std::size_t max_region_count = 8;
 
 /// Below this share of its rating, a unit is starting or stopping.
 constexpr double min_output_share = 0.25;
@@ -111,7 +110,8 @@ std::vector<wire::Hypothesis> list_hypotheses(const Grid& grid, const ModelInput
   return hypotheses;
 }
 
-std::vector<LossSource> list_sources(const Grid& grid, const ModelInputs& inputs, double min_mw) {
+std::vector<LossSource> list_sources(const Grid& grid, const ModelInputs& inputs, double min_mw,
+                                     std::size_t region_count) {
   std::vector<LossSource> sources;
   const auto add_source = [&](std::uint32_t bus, double max_mw, double probability) {
     wire::Hypothesis& hypothesis = sources.emplace_back().hypothesis;
@@ -124,7 +124,7 @@ std::vector<LossSource> list_sources(const Grid& grid, const ModelInputs& inputs
   if (!(max_loss_mw > min_mw)) {
     return sources;
   }
-  const Locations regions = select_locations(grid, max_region_count);
+  const Locations regions = select_locations(grid, region_count);
   for (std::size_t region = 0; region < regions.buses.size(); ++region) {
     add_source(regions.buses[region], max_loss_mw,
                (1 - unit_probability) * std::ranges::count(regions.nearest_indexes, region) /

@@ -15,7 +15,9 @@ struct LossSource {
   std::vector<std::uint32_t> buses;  ///< Of a region, or the bus of a unit.
 };
 
-/// Lists the largest online units and the regions, with the sizes that exceed `min_mw`.
-std::vector<LossSource> list_sources(const Grid& grid, const ModelInputs& inputs, double min_mw);
+/// Lists the largest online units and up to `region_count` regions, with the sizes that exceed
+/// `min_mw`.
+std::vector<LossSource> list_sources(const Grid& grid, const ModelInputs& inputs, double min_mw,
+                                     std::size_t region_count);
 
 }  // namespace zomara

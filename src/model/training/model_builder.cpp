@@ -7,6 +7,7 @@
 #include "model/signatures/unit_states.hpp"
 #include "model/training/frame_interpolation.hpp"
 #include "model/training/hypotheses.hpp"
+#include "model/training/incident_response_fit.hpp"
 #include "model/training/signature_fit.hpp"
 #include "model/training/step_response_fit.hpp"
 
@@ -91,6 +92,12 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
   for (const TrainedSource& source : sources) {
     *model.add_sources() = source.hypothesis;
   }
+  const std::vector<TrainedIncident> incidents =
+      options.measured_decision ? train_incidents(grid, options, inputs, thread_count)
+                                : std::vector<TrainedIncident>();
+  for (const TrainedIncident& incident : incidents) {
+    *model.add_incident_sources() = incident.source;
+  }
   std::uint64_t id = 0;
   std::memcpy(&id, hash_content(model.SerializeAsString()).data(), sizeof id);
   model.set_id(id);
@@ -104,6 +111,9 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
       }
       for (const TrainedSource& source : sources) {
         response.step_responses.push_back(source.responses[bus]);
+      }
+      for (const TrainedIncident& incident : incidents) {
+        response.incident_responses.push_back(incident.responses[bus]);
       }
       contents[bus] = serialize_response_model(response);
     }

@@ -1,6 +1,5 @@
 #include "model/training/step_response_fit.hpp"
 
-#include <map>
 #include <numbers>
 #include <numeric>
 
@@ -9,6 +8,7 @@
 #include "model/ac/system.hpp"
 #include "model/trace/trace.hpp"
 #include "model/training/hypotheses.hpp"
+#include "model/training/shed_draw.hpp"
 #include "model/training/signature_fit.hpp"
 
 namespace zomara {
@@ -16,10 +16,7 @@ namespace {
 
 constexpr double period_s = to_seconds(sample_period);
 constexpr int simulations_per_source = 32;
-
-/// Prices, rotation and failed relays change which feeders open. A simulated shed skips up to this
-/// share of the cheapest ones.
-constexpr double max_skipped_share = 0.5;
+constexpr std::size_t region_count = 8;
 
 /// In a trace that is this many times as far from the others as their median, machines have lost
 /// synchronism or voltage has collapsed.
@@ -37,35 +34,6 @@ struct Trial {
   double settled_hz_per_s = 0;  ///< Of the centre of inertia, after the shed.
   double settled_hz = 0;        ///< Its mean deviation over the same time.
 };
-
-/// Selects `mw` of feeders in the order of their price, and returns their load by bus.
-std::vector<double> draw_shed(const Grid& grid, const ModelInputs& inputs, double mw,
-                              Random& random) {
-  std::vector<double> peak_mw(grid.buses.size());
-  std::map<double, std::vector<double>> peak_mw_by_price;
-  const double skipped_share = random.draw_uniform(0, max_skipped_share);
-  for (const Feeder& feeder : grid.feeders) {
-    peak_mw[to_index(feeder.bus)] += std::max(feeder.peak_mw, 0.0);
-    if (feeder.is_sheddable && feeder.peak_mw > 0 && !random.draw_bernoulli(skipped_share)) {
-      peak_mw_by_price.try_emplace(feeder.continuity_price, grid.buses.size())
-          .first->second[to_index(feeder.bus)] += feeder.peak_mw;
-    }
-  }
-  std::vector<double> shed_mw(grid.buses.size());
-  for (auto& [price, level_mw] : peak_mw_by_price) {
-    for (std::size_t bus = 0; bus < level_mw.size(); ++bus) {
-      level_mw[bus] *=
-          level_mw[bus] > 0 ? std::max(inputs.bus_load_mw[bus], 0.0) / peak_mw[bus] : 0;
-    }
-    const double total_mw = std::reduce(level_mw.begin(), level_mw.end());
-    const double share = mw < total_mw ? mw / total_mw : 1;
-    for (std::size_t bus = 0; bus < level_mw.size(); ++bus) {
-      shed_mw[bus] += share * level_mw[bus];
-    }
-    mw = std::max(0.0, mw - total_mw);
-  }
-  return shed_mw;
-}
 
 /// Sets the values of `member` in each lane's trial, and its settled frequency. A relay removes
 /// phase jumps with a median and allows for the filter's delay, so no filter is simulated.
@@ -252,8 +220,8 @@ TrainedSource train_source(const Grid& grid, const SystemOptions& options,
 std::vector<TrainedSource> train_sources(const Grid& grid, const SystemOptions& options,
                                          const ModelInputs& inputs, std::size_t thread_count) {
   const double load_mw = std::reduce(inputs.bus_load_mw.begin(), inputs.bus_load_mw.end());
-  const std::vector<LossSource> sources =
-      list_sources(grid, inputs, ShedSchedule(options).get_standalone_mw(load_mw) / 2);
+  const std::vector<LossSource> sources = list_sources(
+      grid, inputs, ShedSchedule(options).get_standalone_mw(load_mw) / 2, region_count);
   std::vector<TrainedSource> results(sources.size());
   run_in_parallel(sources.size(), thread_count, [&](std::size_t index) {
     results[index] = train_source(grid, options, inputs, sources[index]);

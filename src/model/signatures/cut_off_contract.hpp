@@ -1,0 +1,26 @@
+#pragma once
+
+#include "model/signatures/shed_schedule.hpp"
+
+namespace zomara {
+
+/// All that the concentrators and a cut-off relay assume of each other. Counts are samples from the
+/// onset, which is sample 1. A loss is *clear* if no fault is near it in time.
+struct CutOffContract {
+  /// Beside a fleet that sheds, a cut-off relay opens only within this share of the loss.
+  static constexpr double reach_share = 0.85;
+
+  /// It has commanded its breaker by then for a clear loss, or else by `held_count`.
+  static constexpr int clear_count = incident_response_length;
+  static constexpr int held_count = count_samples(1720ms);
+
+  /// The fleet's first openings for a clear loss show by this sample. If none does, the relay opens
+  /// within the whole loss. Backup protection has cleared any fault by then, too.
+  static constexpr int overdue_count = count_samples(400ms);
+
+  /// They show sooner, but not before this sample, for a loss that would by then lower frequency by
+  /// `ShedSchedule::hold_fall_hz`. The fleet holds no loss beyond that fall.
+  static constexpr int urgent_overdue_count = count_samples(280ms);
+};
+
+}  // namespace zomara

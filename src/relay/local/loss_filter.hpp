@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "model/trace/trace.hpp"
+#include "relay/local/loss_belief.hpp"
+
+namespace zomara {
+
+/// What is known before a disturbance.
+struct LossPrior {
+  std::shared_ptr<const ResponseModel> model;
+  UnitStates units;
+  double load_mw = 0;
+  double unmetered_mw = 0;  ///< The generation that is no unit, with the typical line losses.
+  double frequency_sigma_hz = 0;
+  double voltage_sigma_pu = 0;
+};
+
+/// Explains one bus's trace from a jump on. Losses, short circuits and line openings compete, each
+/// at every onset near a jump and with every time of its shed or clearing, and so does a plain
+/// swing.
+class LossFilter {
+ public:
+  /// `trace` has a valid sample at `jump_index`.
+  LossFilter(LossPrior prior, const Trace& trace, SampleIndex jump_index);
+  ~LossFilter();
+
+  /// Reads the samples that `trace` has gained.
+  void read_samples(const Trace& trace);
+
+  LossBelief compute_belief() const;
+
+  /// False once no event explains the trace, or the best explanation's response has ended.
+  bool is_active() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

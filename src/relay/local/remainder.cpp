@@ -1,0 +1,74 @@
+#include "relay/local/remainder.hpp"
+
+#include <numbers>
+
+namespace zomara {
+namespace {
+
+/// The probability that no explanation is right, or that a further loss has passed unseen.
+constexpr double unexplained_probability = 0.03;
+
+/// The error that all relays share in the size of a loss with no unit, which no one of them sees.
+constexpr double common_size_sigma_share = 0.04;
+
+/// Unstable simulations are left out of the training, so the surplus varies this much more.
+constexpr double surplus_sigma_ratio = 1.5;
+
+}  // namespace
+
+double find_level_hz(const Trace& trace, SampleIndex last, const ShedSchedule& schedule) {
+  return trace
+      .find_median(&TracePoint::deviation_hz, last - SampleIndex{2} * schedule.jump_count, last)
+      .value_or(std::nan(""));
+}
+
+double average_imbalance_mw(const Trace& trace, const SwingModel& model, SampleIndex first,
+                            SampleIndex last, const ShedSchedule& schedule) {
+  const std::vector<float> responses_mw = model.replay_governors(trace);
+  // A level is `jump_count` samples old.
+  const SampleIndex oldest = trace.get_oldest_index() + schedule.jump_count;
+  double sum_mw = 0;
+  double total_weight = 0;
+  double previous_hz = std::nan("");
+  for (SampleIndex index = std::max(first, oldest); index <= last; ++index) {
+    const double level_hz = find_level_hz(trace, index, schedule);
+    const double fall_hz = std::exchange(previous_hz, level_hz) - level_hz;
+    if (!std::isnan(fall_hz)) {
+      const double weight = std::sin(std::numbers::pi * static_cast<double>(index - first) /
+                                     static_cast<double>(last - first + 1));
+      sum_mw += weight * (model.get_inertia(index) * fall_hz / to_seconds(sample_period) +
+                          responses_mw[index - oldest] -
+                          model.get_load_mw() * level_hz / model.get_nominal_hz());
+      total_weight += weight;
+    }
+  }
+  return total_weight > 0 ? sum_mw / total_weight : 0;
+}
+
+double estimate_remainder_mw(const LossBelief& belief, const ShedProgress& progress) {
+  const double total_mw = std::max(progress.opened.mean_mw + progress.measured_mw, 1.0);
+  // With no explanation, any remainder is as likely.
+  double weight_sum = unexplained_probability / total_mw;
+  double sum_mw = weight_sum * progress.measured_mw;
+  for (const LossExplanation& loss : belief.explanations) {
+    // If this relay's size was wrong, then so were those of about half of the others.
+    const double others_mw = (loss.get_mw() - progress.sized_mw) / 2;
+    const PowerEstimate expected{
+        loss.get_mw() - progress.opened.mean_mw - others_mw,
+        std::hypot(std::hypot(loss.size.sigma_mw, others_mw / std::numbers::sqrt2),
+                   progress.opened.sigma_mw,
+                   loss.unit ? 0 : common_size_sigma_share * loss.get_mw())};
+    const PowerEstimate predicted{
+        expected.mean_mw - loss.surplus.mean_mw,
+        std::hypot(expected.sigma_mw, surplus_sigma_ratio * loss.surplus.sigma_mw,
+                   progress.swing_share * loss.get_mw())};
+    const double weight =
+        loss.probability * compute_density_per_mw(predicted, progress.measured_mw);
+    weight_sum += weight;
+    sum_mw += weight * (expected.mean_mw + std::pow(expected.sigma_mw / predicted.sigma_mw, 2) *
+                                               (progress.measured_mw - predicted.mean_mw));
+  }
+  return sum_mw / weight_sum;
+}
+
+}  // namespace zomara
