@@ -194,6 +194,7 @@ void LocalDecision::advance_filter() {
     LossPrior prior{model_,
                     units_,
                     header_->load_mw(),
+                    shed_mw_,
                     compute_unmetered_mw(*header_),
                     jump_->frequency_sigma_hz,
                     jump_->voltage_sigma_pu};
@@ -273,7 +274,8 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
     const bool is_partial = unshed < 0.5 &&
                             age > Contract::overdue_count + schedule_.get_settling_count() &&
                             belief.compute_mean(&LossExplanation::shed_share) < 0.5;
-    return belief.evidence > answered_evidence && (!is_followed || is_critical || is_partial)
+    // A further loss needs no share, and the openings of other relays can imitate one.
+    return belief.evidence > answered_evidence && !is_further_loss(onset) && (!is_followed || is_critical || is_partial)
                ? std::optional(LocalRule::share)
                : std::nullopt;
   }

@@ -44,6 +44,9 @@ constexpr double remote_loss_sigma_share = 0.05;
 /// when losses are compared.
 constexpr double information_share = 0.7;
 
+/// A loss and shed of a tenth of the load change a response about as much as the plant's ranges do.
+constexpr double spread_per_shed_share = 10;
+
 // A track is dropped this far below the best score, or beyond this many better ones.
 constexpr double pruning_margin = 20;
 constexpr std::size_t max_track_count = 80;
@@ -68,12 +71,13 @@ double get_size_range_mw(const LossPrior& prior) {
 }
 
 std::vector<EventSource> list_event_sources(const LossPrior& prior, GridTime time) {
+  const float spread = 1 + spread_per_shed_share * prior.shed_mw / prior.load_mw;
   std::vector<EventSource> sources;
   for (int index = 0; const wire::Hypothesis& source : prior.model->grid.incident_sources()) {
     const IncidentResponse* response = &prior.model->incident_responses[index++];
     const float rocof_ratio = compute_rocof_ratio(prior, source);
     const auto add_source = [&](PowerEstimate size, double weight) {
-      sources.push_back({&source, response, size, rocof_ratio,
+      sources.push_back({&source, response, size, rocof_ratio, spread,
                          std::log(loss_share * weight * source.probability())});
     };
     const auto get_range = [](double mw) { return PowerEstimate{mw, (range_ratio - 1) * mw / 3}; };

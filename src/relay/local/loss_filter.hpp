@@ -12,6 +12,7 @@ struct LossPrior {
   std::shared_ptr<const ResponseModel> model;
   UnitStates units;
   double load_mw = 0;
+  double shed_mw = 0;       ///< Of that, since the table.
   double unmetered_mw = 0;  ///< The generation that is no unit, with the typical line losses.
   double frequency_sigma_hz = 0;
   double voltage_sigma_pu = 0;

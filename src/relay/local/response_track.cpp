@@ -102,7 +102,7 @@ void ResponseTrack::start_event(const EventSource& source, SampleIndex index) {
   size_score_ = std::clamp<float>(
       (source.size.mean_mw - source.hypothesis->mean_mw()) / source.hypothesis->sigma_mw(),
       -max_size_score, max_size_score);
-  covariance_.diagonal().head<factor_count>().setOnes();
+  covariance_.diagonal().head<factor_count>().setConstant(square(source.spread));
   covariance_(0, 0) = square(source.size.sigma_mw / source.size.mean_mw);
   covariance_.diagonal().segment<2>(residual_state).setConstant(square(residual_share));
   // The ratio is exact only for the centre of inertia.
@@ -162,6 +162,7 @@ ResponseTrack::Prediction ResponseTrack::predict_response(SampleIndex index, int
                                           ? result.loadings[0] * source_->size.mean_mw /
                                                 source_->hypothesis->sigma_mw()
                                           : 0);
+  residual *= source_->spread;
   result.loadings[residual_state + channel] = residual;
   result.loadings[rocof_state] = channel == 0 ? result.mean : 0;
   const float scale = source_->size.mean_mw * (channel == 0 ? source_->rocof_ratio : 1);

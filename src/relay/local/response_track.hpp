@@ -13,6 +13,7 @@ struct EventSource {
   const IncidentResponse* response = nullptr;
   PowerEstimate size;
   float rocof_ratio = 1;  ///< Multiplies the response's frequency, if units have tripped since.
+  float spread = 1;       ///< Multiplies its variation, because the grid has changed since.
   double log_prior = 0;
 };
 
