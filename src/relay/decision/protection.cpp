@@ -5,6 +5,7 @@
 #include "relay/decision/rocof_scheme.hpp"
 #include "relay/decision/standalone_scheme.hpp"
 #include "relay/decision/table_latch.hpp"
+#include "relay/local/local_decision.hpp"
 #include "relay/supervision/sample_supervisor.hpp"
 
 namespace zomara {
@@ -104,7 +105,11 @@ struct Protection::Implementation {
         fixed_stage(settings.fixed_stage, settings.options),
         stage_blocking(settings.options),
         rocof(settings.options),
-        standalone(settings.options) {}
+        standalone(settings.options) {
+    if (settings.options.measured_decision) {
+      local.emplace(settings.options);
+    }
+  }
 
   bool is_connected(GridTime now) const { return now - summary_time < connection_timeout; }
 
@@ -177,8 +182,25 @@ struct Protection::Implementation {
       message->mutable_loss_vote()->Swap(&vote);
       output.vote = std::move(message);
     }
-    standalone.read_sample(identifier.get_trace(), history);
+    if (local) {
+      local->add_sample(sample_index, sample.frequency_hz - settings.options.nominal_hz,
+                        sample.voltage_pu);
+    } else {
+      standalone.read_sample(identifier.get_trace(), history);
+    }
     decide_alone(now, sample, output);
+  }
+
+  void apply_local_decision(Now now, ProtectionOutput& output) {
+    if (const std::optional<LocalStep> step =
+            local->decide_step({quality == SampleQuality::decaying, tables.get_opened_mw(),
+                                load_ratio, history.opening_index})) {
+      const bool is_loss = step->rule == LocalRule::share || step->rule == LocalRule::whole;
+      apply_step(now,
+                 {step->mw, is_loss ? wire::RULE_OWN_BOUND : wire::RULE_TOP_UP, step->onset_index,
+                  step->unit},
+                 output);
+    }
   }
 
   /// `sample` is either in the trace, or blocked by a voltage collapse.
@@ -192,6 +214,9 @@ struct Protection::Implementation {
     const bool is_blocked = quality == SampleQuality::blocked;
     if (position && !has_incident() && !is_blocked) {
       load_ratio = compute_load_ratio(load_mw, position->load_mw);
+    }
+    if (local) {
+      return is_blocked ? void() : apply_local_decision(now, output);
     }
     const StandaloneInputs inputs{
         table.header.get(),
@@ -313,7 +338,8 @@ struct Protection::Implementation {
     const double added_mw = std::max(0.0, step.mw - round_amount_mw);
     const double absent_mw =
         std::max(0.0, bound_reach_mw(now, round) - tables.get_shed_amount_mw() - added_mw);
-    tables.add_shed_amount(now.grid, added_mw + absent_mw);
+    const LocalStep reach{added_mw + absent_mw, LocalRule::round, step.onset_index, step.unit};
+    tables.add_shed_amount(now.grid, local ? local->follow_round(reach) : reach.mw);
     standalone.record_fleet_loss(
         {std::max(step.mw, round.reserved_mw() / ShedSchedule::cut_off_share), step.rule,
          step.onset_index, step.unit});
@@ -401,6 +427,7 @@ struct Protection::Implementation {
   StageBlocking stage_blocking;
   RocofScheme rocof;
   StandaloneScheme standalone;
+  std::optional<LocalDecision> local;  ///< It replaces `standalone` with `measured_decision`.
 
   SampleIndex sample_index = 0;
   SampleQuality quality = SampleQuality::blocked;
@@ -441,6 +468,9 @@ void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& heade
   implementation_->recent_peak_mw =
       std::max<double>(header->load_mw(), peak_decay_ratio * implementation_->recent_peak_mw);
   implementation_->identifier.set_header(header);
+  if (implementation_->local) {
+    implementation_->local->set_header(header);
+  }
   implementation_->standalone.record_connection();
   implementation_->tables.set_table({header, row, expiry});
   implementation_->backup.set_table(implementation_->tables.get_newest());
@@ -449,6 +479,9 @@ void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& heade
 BackupTrip& Protection::get_backup() { return implementation_->backup; }
 
 void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
+  if (implementation_->local) {
+    implementation_->local->set_model(model);
+  }
   implementation_->identifier.set_model(std::move(model));
 }
 

@@ -17,6 +17,10 @@ constexpr double candidate_evidence = -4;
 constexpr double lasting_evidence = 3;
 constexpr double answered_evidence = 7;
 
+/// A fleet that sheds opens another breaker of the substation, which a fault alone does not. That
+/// is worth this much, so it confirms no disturbance that is likelier to be something else.
+constexpr double opening_evidence = answered_evidence;
+
 /// A conclusion that nothing has been shed needs this probability.
 constexpr double certainty = 0.9;
 
@@ -250,7 +254,10 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
   const LossBelief& belief = candidate_->belief;
   const SampleIndex onset = candidate_->get_onset_index();
   const SampleIndex age = get_now() - onset + 1;
-  if (belief.evidence < (is_further_loss(onset) ? answered_evidence : lasting_evidence)) {
+  const double evidence =
+      belief.evidence +
+      (inputs_.opening_index > onset && incident_->position_mw == 0 ? opening_evidence : 0);
+  if (evidence < (is_further_loss(onset) ? answered_evidence : lasting_evidence)) {
     return std::nullopt;
   }
   const double mw = belief.compute_mean(&LossExplanation::get_mw);
@@ -275,7 +282,8 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
                             age > Contract::overdue_count + schedule_.get_settling_count() &&
                             belief.compute_mean(&LossExplanation::shed_share) < 0.5;
     // A further loss needs no share, and the openings of other relays can imitate one.
-    return belief.evidence > answered_evidence && !is_further_loss(onset) && (!is_followed || is_critical || is_partial)
+    return evidence > answered_evidence && !is_further_loss(onset) &&
+                   (!is_followed || is_critical || is_partial)
                ? std::optional(LocalRule::share)
                : std::nullopt;
   }
@@ -297,7 +305,7 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
   }
   // Generation that returns has left frequency above the end of the fleet's hold.
   const bool has_lasted = belief.compute_mean(&LossExplanation::is_unit) > 0.5
-                              ? belief.evidence > answered_evidence
+                              ? evidence > answered_evidence
                               : level_hz < -schedule_.hold_fall_hz / critical_fall_ratio;
   return age >= Contract::held_count && (has_lasted || is_lasting())
              ? std::optional(LocalRule::share)
@@ -306,7 +314,7 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
 
 /// A surplus before a loss is load that has dropped, unless a shed has caused it. A loss that is no
 /// unit may be that load's return. A unit's trip is offset only by a drop of the last 2 s.
-double LocalDecision::measure_dropped_mw(const LocalInputs& inputs) const {
+double LocalDecision::measure_dropped_mw() const {
   const SampleIndex last = candidate_->get_onset_index() - SampleIndex{2} * schedule_.jump_count;
   if (last - step_index_ < ShedSchedule::overshoot_count) {
     return 0;
@@ -314,16 +322,16 @@ double LocalDecision::measure_dropped_mw(const LocalInputs& inputs) const {
   const double surplus_mw = -measure_imbalance_mw(last - Contract::clear_count, last);
   const double older_mw = -measure_imbalance_mw(last - 2 * check_count, last - check_count);
   const double mw =
-      surplus_mw - std::lerp(inputs.opened_mw, older_mw,
+      surplus_mw - std::lerp(inputs_.opened_mw, older_mw,
                              candidate_->belief.compute_mean(&LossExplanation::is_unit));
   return mw > wander_share * header_->load_mw() ? mw : 0;
 }
 
-std::optional<LocalStep> LocalDecision::size_loss(LocalRule rule, const LocalInputs& inputs) {
+std::optional<LocalStep> LocalDecision::size_loss(LocalRule rule) {
   LocalIncident& incident = *incident_;
   const LossBelief& belief = candidate_->belief;
   const SampleIndex onset = candidate_->get_onset_index();
-  const double dropped_mw = measure_dropped_mw(inputs);
+  const double dropped_mw = measure_dropped_mw();
   const double net_mw = belief.compute_quantile_mw(whole_quantile) - dropped_mw;
   double mw = compute_share_mw(belief, (1 - size_error_share) * get_standalone_mw());
   double position_mw = mw;
@@ -332,7 +340,9 @@ std::optional<LocalStep> LocalDecision::size_loss(LocalRule rule, const LocalInp
       return std::nullopt;
     }
     mw = std::max(mw - dropped_mw, net_mw);
-    position_mw = mw / std::lerp(1, get_open_share(), replaced_share);
+    // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
+    position_mw =
+        mw / std::lerp(1, get_open_share(), replaced_share) / std::max(1.0, inputs_.load_ratio);
   } else if (dropped_mw > 0) {
     const bool may_be_return =
         dropped_mw > mw / 2 && belief.compute_mean(&LossExplanation::is_unit) < 0.5;
@@ -377,7 +387,7 @@ double LocalDecision::bound_fall_hz_per_s() const {
                              incident_->model.get_inertia(now);
 }
 
-std::optional<LocalStep> LocalDecision::size_emergency(const LocalInputs& inputs) {
+std::optional<LocalStep> LocalDecision::size_emergency() {
   const SampleIndex now = get_now();
   const bool is_explained = candidate_ && candidate_->belief.evidence > 0;
   // While the filter follows a shed, it explains the swing.
@@ -405,7 +415,7 @@ std::optional<LocalStep> LocalDecision::size_emergency(const LocalInputs& inputs
   if (candidate_ && !candidate_->is_sized) {
     if (const double median_mw = candidate_->belief.compute_quantile_mw(0.5);
         mw < median_mw && mw > 2 * min_fall_share * median_mw) {
-      return size_loss(LocalRule::whole, inputs);
+      return size_loss(LocalRule::whole);
     }
   }
   return take_step(mw, LocalRule::emergency);
@@ -435,11 +445,12 @@ std::optional<LocalStep> LocalDecision::size_top_up() {
                                  ? 0
                                  : std::min(earlier_mw, wander_share * load_mw);
 
-  const double total_mw = get_open_share() * incident.position_mw;
-  const double open_mw = total_mw - get_open_share() * incident.earlier_mw;
+  const double open_ratio = get_open_share() * inputs_.load_ratio;
+  const double total_mw = open_ratio * incident.position_mw;
+  const double open_mw = total_mw - open_ratio * incident.earlier_mw;
   const double feeder_mw = load_mw / std::max(header_->feeder_count(), 1U);
   // The errors of whole feeders, of the table, and of which and how many relays have failed.
-  const double failed_mw = incident.position_mw - total_mw;
+  const double failed_mw = (1 - get_open_share()) * incident.position_mw;
   const double open_sigma_mw =
       std::sqrt(feeder_mw * (feeder_mw / 3 + failed_mw) + std::pow(failed_mw / 3, 2) +
                 std::pow(later_check_sigma * (total_mw + incident.earlier_mw), 2));
@@ -462,7 +473,7 @@ std::optional<LocalStep> LocalDecision::size_top_up() {
     return std::nullopt;
   }
   const bool is_last = now + check_count - incident.onset_index > ShedSchedule::incident_count;
-  const double mw = (is_last ? certainty : measured_share) * remainder_mw / get_open_share();
+  const double mw = (is_last ? certainty : measured_share) * remainder_mw / open_ratio;
   if (incident.fleet == FleetState::absent) {
     return take_step(mw, LocalRule::top_up);
   }
@@ -509,14 +520,15 @@ std::optional<LocalStep> LocalDecision::decide_step(const LocalInputs& inputs) {
   if (!model_ || !header_) {
     return std::nullopt;
   }
+  inputs_ = inputs;
   advance_filter();
   if (const std::optional<LocalRule> rule = select_loss_rule()) {
-    return size_loss(*rule, inputs);
+    return size_loss(*rule);
   }
   if (inputs.is_voltage_decaying) {
     return std::nullopt;
   }
-  std::optional<LocalStep> step = size_emergency(inputs);
+  std::optional<LocalStep> step = size_emergency();
   step = step ? step : size_top_up();
   return step ? step : size_recovery();
 }

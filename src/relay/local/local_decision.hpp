@@ -21,7 +21,10 @@ struct LocalStep {
 struct LocalInputs {
   /// The bus may have lost its supply, so frequency alone opens nothing.
   bool is_voltage_decaying = false;
-  double opened_mw = 0;  ///< What recent tables show as opened. It does not return by itself.
+  double opened_mw = 0;   ///< What recent tables show as opened. It does not return by itself.
+  double load_ratio = 1;  ///< The load of the neighbouring ranks over their tabled load.
+  /// The newest opening of a breaker of the substation.
+  SampleIndex opening_index = to_sample_index(distant_past);
 };
 
 /// Sizes the shed from one relay's own samples, as a position in the latched table.
@@ -76,10 +79,10 @@ class LocalDecision {
   bool is_further_loss(SampleIndex onset) const;
 
   std::optional<LocalRule> select_loss_rule() const;
-  double measure_dropped_mw(const LocalInputs& inputs) const;
-  std::optional<LocalStep> size_loss(LocalRule rule, const LocalInputs& inputs);
+  double measure_dropped_mw() const;
+  std::optional<LocalStep> size_loss(LocalRule rule);
   double bound_fall_hz_per_s() const;
-  std::optional<LocalStep> size_emergency(const LocalInputs& inputs);
+  std::optional<LocalStep> size_emergency();
   std::optional<LocalStep> size_top_up();
   std::optional<LocalStep> size_recovery();
   std::optional<LocalStep> take_step(double mw, LocalRule rule);
@@ -91,6 +94,7 @@ class LocalDecision {
   std::shared_ptr<const ResponseModel> model_;
   std::shared_ptr<const wire::TableHeader> header_;
   UnitStates units_;
+  LocalInputs inputs_;
 
   std::optional<Jump> jump_;
   std::unique_ptr<LossFilter> filter_;  ///< For `jump_`.
