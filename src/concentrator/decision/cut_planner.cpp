@@ -55,7 +55,9 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator) const 
   const SampleIndex now = estimator.get_newest_index();
   const PowerEstimate& net = incident_.net;
   CutRequest request{.order_limit_mw = add_tolerance(net.mean_mw + incident_.held_mw)};
-  if (incident_.phase != Phase::shedding || incident_.released_mw < estimator.get_resolution_mw()) {
+  if (incident_.phase != Phase::shedding ||
+      now - incident_.last_index > ShedSchedule::incident_count - schedule_.get_settling_count() ||
+      incident_.released_mw < estimator.get_resolution_mw()) {
     return request;
   }
   // What has opened unread is part of the cut, and the tolerance applies to all of it.

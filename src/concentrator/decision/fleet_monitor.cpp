@@ -22,11 +22,11 @@ constexpr Duration round_lifetime = 60ms;
 constexpr std::size_t update_overhead_size = 32;
 constexpr std::size_t entry_overhead_size = 3;
 
-/// After a longer gap the balance has no baseline.
-constexpr Duration max_frame_gap = max_outage_count * sample_period;
+/// A concentrator may have missed an onset or a round in a longer gap.
+constexpr Duration max_frame_gap = 5 * sample_period;
 
 /// The balance needs this much of a baseline.
-constexpr Duration min_history_time = 200ms;
+constexpr Duration min_history_time = 100ms;
 
 bool is_valid_header(const wire::TableHeader& header, GridTime now) {
   const auto is_past = [now](std::int64_t ns) { return ns >= 0 && to_grid_time(ns) <= now + 1s; };

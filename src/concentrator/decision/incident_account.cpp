@@ -20,25 +20,8 @@ constexpr double max_return_ratio = 1.2;
 /// Governors have absorbed an older drop of load, so it is no part of a loss's net deficit.
 constexpr int max_offset_count = count_samples(2s);
 
-/// Voltage relief and governors hide at most the rest of the fall that a loss causes.
-constexpr double min_fall_share = 0.25;
-
 /// From a sample until the openings that it causes have stopped the fall at every bus.
 constexpr double response_time_s = 0.3;
-
-/// Whether frequency has fallen as a loss of `mw` at `step` makes it.
-bool has_frequency_fallen(const DeficitEstimator& estimator, const PowerStep& step, double mw) {
-  const SampleIndex now = estimator.get_newest_index();
-  const double elapsed_s = std::min(to_seconds((now - step.first_index) * sample_period), 1.0);
-  const double earlier_hz =
-      estimator.get_trace()
-          .get_means()
-          .find_median(&TracePoint::deviation_hz, step.before_index - 4, step.before_index)
-          .value_or(0);
-  return (earlier_hz - estimator.get_trace().get_sustained_deviation_hz()) *
-             estimator.get_swing_model().get_inertia(now) >
-         min_fall_share * mw * elapsed_s;
-}
 
 }  // namespace
 
@@ -140,11 +123,11 @@ bool IncidentAccount::may_release(const DeficitEstimator& estimator, const Entry
   const double prompt_mw = ShedSchedule::undersized_share *
                            schedule_.get_standalone_mw(estimator.get_header().load_mw());
   const bool exceeds_switching = entry.mw > estimator.get_resolution_mw();
-  const bool has_fallen = has_frequency_fallen(estimator, step, entry.mw);
+  const bool has_fallen = estimator.has_frequency_fallen(step.before_index, entry.mw);
   const bool is_lasting = age >= ShedSchedule::lasting_loss_count;
   const bool is_large = entry.mw > prompt_mw;
   const bool is_located = !step.zone.empty() && !entry.is_remainder;
-  if (step.kind == Kind::cleared || entry.is_remainder) {
+  if (step.follows_fault || entry.is_remainder) {
     // A line that opens at the clearing changes the losses, at no single bus.
     return has_fallen && exceeds_switching &&
            (is_lasting
@@ -199,7 +182,8 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
     for (; trip != estimator.get_trips().end() && trip->index <= onset; ++trip) {
       const double inertia = estimator.get_swing_model().get_inertia(now);
       if (!trip->is_certain &&
-          (now - trip->index >= ShedSchedule::lasting_loss_count ||
+          ((now - trip->index >= ShedSchedule::lasting_loss_count &&
+            estimator.has_frequency_fallen(trip->before_index, trip->output.mean_mw)) ||
            is_frequency_urgent(estimator.get_trace(), schedule_, trip->output.mean_mw / inertia))) {
         release_indexes_.emplace(trip->index, now);
       }

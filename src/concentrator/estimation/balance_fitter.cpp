@@ -54,7 +54,8 @@ bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size
   std::vector<Source> sources;
   for (const PowerStep& step : steps | std::views::drop(first_step)) {
     const double mw = std::clamp(step.size.mean_mw, -max_mw, max_mw);
-    if (!step.likely_bus || step.has_trip || step.kind == PowerStep::Kind::fault ||
+    if (!step.likely_bus || (step.zone.empty() && !(mw > 0 && mw <= step.supply_mw)) ||
+        step.has_trip || step.kind == PowerStep::Kind::fault ||
         std::abs(mw) < ShedSchedule::min_loss_mw) {
       continue;
     }

@@ -23,6 +23,8 @@ class BalanceRecorder {
     units_.reject_meter(unit, index, history_);
   }
 
+  void clear_history() { history_.clear(); }
+
   BalanceContext get_context() const {
     return {*grid_, *network_, trace_.get_graph(), units_, history_};
   }

@@ -44,6 +44,9 @@ constexpr double max_dip_pu_per_load = 0.4;
 /// Falling voltage relieves at most two thirds of a step, and the rotors give the rest.
 constexpr double min_pickup_share = 0.2;
 
+/// Voltage relief and governors hide at most the rest of the fall that a loss causes.
+constexpr double min_fall_share = 0.25;
+
 /// A fault has cleared once its bus has regained this share of its dip.
 constexpr double cleared_share = 0.5;
 
@@ -163,6 +166,21 @@ double DeficitEstimator::measure_imbalance_mw(int count) const {
          response.governor_mw + response.relief_mw;
 }
 
+/// A fault accelerates the machines, so a fall counts only from nominal frequency or below.
+bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw) const {
+  const SampleIndex now = get_newest_index();
+  const double elapsed_s = std::min(to_seconds((now - before_index - 2) * sample_period), 1.0);
+  const double earlier_hz =
+      get_trace()
+          .get_means()
+          .find_median(&TracePoint::deviation_hz, before_index - 4, before_index)
+          .value_or(0);
+  return (std::min(earlier_hz, schedule_.surplus_hz / 2) -
+          get_trace().get_sustained_deviation_hz()) *
+             swing_model_->get_inertia(now) >
+         min_fall_share * mw * elapsed_s;
+}
+
 void DeficitEstimator::begin_step(Kind kind, SampleIndex first_index) {
   const BalanceHistory& history = recorder_.get_history();
   // The sample before the first can hold a part of the step that is within its noise.
@@ -172,10 +190,15 @@ void DeficitEstimator::begin_step(Kind kind, SampleIndex first_index) {
     before_index = std::max(before_index, steps_.back().last_index + 1);
     first_index = std::max(first_index, before_index + 1);
   }
+  const bool follows_fault = std::ranges::any_of(steps_, [&](const PowerStep& step) {
+    return step.kind == Kind::cleared &&
+           first_index - step.last_index < ShedSchedule::lasting_loss_count;
+  });
   steps_.push_back({.kind = kind,
                     .before_index = before_index,
                     .first_index = first_index,
-                    .last_index = first_index + schedule_.jump_count - 2});
+                    .last_index = first_index + schedule_.jump_count - 2,
+                    .follows_fault = follows_fault});
 }
 
 /// A step shows as innovations of one sign in the newest samples, or as a dip of some voltage.
@@ -256,7 +279,9 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   const double flow_mw = flows_mw.maxCoeff(&bus);
   flows_mw[bus] = 0;
   const bool is_located =
-      flow_mw > min_flow_share * size_mw && flow_mw < max_flow_share * size_mw &&
+      flow_mw > min_flow_share * size_mw &&
+      (flow_mw > 0.9 * get_resolution_mw() || size_mw < get_resolution_mw()) &&
+      flow_mw < max_flow_share * size_mw &&
       flows_mw.maxCoeff() < max_other_flow_share * (flow_mw + moved_mw - size_mw);
   if (flow_mw > min_flow_share / 2 * size_mw) {
     step.likely_bus = bus;
@@ -294,6 +319,7 @@ void DeficitEstimator::begin_fault(std::vector<std::size_t> zone) {
     steps_.pop_back();
   }
   steps_.back().kind = Kind::fault;
+  steps_.back().follows_fault = true;
   steps_.back().last_index = get_newest_index();
   steps_.back().zone.clear();
   fault_zone_ = std::move(zone);
@@ -341,6 +367,12 @@ void DeficitEstimator::set_unread_load(double mw) {
 void DeficitEstimator::add_frame(GridFrame frame) {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex newest = frame.buses.index;
+  if (!history.empty() && newest - history.back().index > max_outage_count) {
+    recorder_.clear_history();
+    steps_.clear();
+    trips_.clear();
+    claims_.clear();
+  }
   const SampleIndex missing_count = history.empty() ? 0 : newest - history.back().index - 1;
   const bool is_reread = std::abs(frame.reread_mw) > 0;
   const bool is_upset = is_in_fault() || (!steps_.empty() && steps_.back().kind == Kind::cleared &&
@@ -370,6 +402,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
       begin_step(Kind::gap, newest - missing_count);
     }
     steps_.back().kind = was_dark ? Kind::cleared : steps_.back().kind;
+    steps_.back().follows_fault |= was_dark;
     steps_.back().last_index = newest + schedule_.jump_count - 1;
   } else if (is_reread && is_settled) {
     begin_step(Kind::unread, newest);

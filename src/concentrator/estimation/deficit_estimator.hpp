@@ -37,6 +37,9 @@ class DeficitEstimator {
   /// over the newest `count` samples.
   double measure_imbalance_mw(int count) const;
 
+  /// Whether frequency has fallen as a loss of `mw` after sample `before_index` makes it.
+  bool has_frequency_fallen(SampleIndex before_index, double mw) const;
+
   bool is_in_fault() const {
     return !steps_.empty() && steps_.back().kind == PowerStep::Kind::fault;
   }
@@ -74,6 +77,7 @@ class DeficitEstimator {
 
   void add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index, bool is_inferred);
   void remove_inferred_trips(SampleIndex index);
+  SampleIndex find_trip_index(std::uint32_t unit) const;
   void check_claims();
   bool is_claim_confirmed(const TripClaim& claim) const;
   PowerEstimate sum_recent_steps(SampleIndex index) const;

@@ -120,6 +120,19 @@ PowerEstimate DeficitEstimator::sum_recent_steps(SampleIndex index) const {
   return sum_steps(first - steps_.begin(), steps_.size());
 }
 
+/// If the meter has missed samples, its unit has tripped at the first step since its last reading.
+SampleIndex DeficitEstimator::find_trip_index(std::uint32_t unit) const {
+  const BalanceHistory& history = recorder_.get_history();
+  const auto online = std::find_if(
+      history.rbegin(), history.rend(),
+      [unit](const BalanceSample& sample) { return sample.units[unit].meter.is_online == true; });
+  const auto step = std::ranges::find_if(steps_, [&](const PowerStep& item) {
+    return online != history.rend() && item.first_index > online->index && !item.is_final;
+  });
+  return step == steps_.end() ? history.back().index
+                              : std::min(step->first_index, history.back().index);
+}
+
 void DeficitEstimator::check_claims() {
   const BalanceSample& sample = recorder_.get_history().back();
   UnitSources& units = recorder_.get_units();
@@ -129,7 +142,7 @@ void DeficitEstimator::check_claims() {
         std::ranges::count(claims_, unit, &TripClaim::unit) == 0) {
       // With no earlier sample, neither the trip's time nor what has been shed for it is known.
       if (recorder_.get_history().front().index + schedule_.jump_count < sample.index) {
-        claims_.push_back({unit, sample.index});
+        claims_.push_back({unit, find_trip_index(unit)});
       } else {
         units.set_trip(unit, recorder_.get_history().front().index);
         swing_model_->set_trip(unit, 0);
@@ -206,9 +219,10 @@ void DeficitEstimator::infer_trips(PowerStep& step, const BusResiduals& residual
     return remove_inferred_trips(step.first_index);
   }
   const SampleIndex age = history.back().index - step.last_index;
-  step.has_certain_trip = step.kind == PowerStep::Kind::cleared
-                              ? age >= max_course_count && !is_supplied
-                              : age >= max_course_count || (age > 1 && log_odds > certain_log_odds);
+  step.has_certain_trip =
+      step.follows_fault ? age >= max_course_count && !is_supplied &&
+                               has_frequency_fallen(step.before_index, trips_.back().output.mean_mw)
+                         : age >= max_course_count || (age > 1 && log_odds > certain_log_odds);
   for (TrippedUnit& trip : trips_) {
     trip.is_certain = trip.index != step.first_index || !trip.is_inferred ? trip.is_certain
                                                                           : step.has_certain_trip;

@@ -22,6 +22,7 @@ struct PowerStep {
   SampleIndex before_index = 0;  ///< The last sample that it has not disturbed.
   SampleIndex first_index = 0;
   SampleIndex last_index = 0;     ///< The last sample that holds only a part of it.
+  bool follows_fault = false;     ///< It came with a fault, or while the grid still swung from one.
   PowerEstimate size;             ///< Positive for a loss. It lasts until the next step begins.
   double supply_mw = 0;           ///< An upper bound of the unmetered generation before it.
   std::vector<std::size_t> zone;  ///< The buses of which one has it, if the flows show that.

@@ -12,9 +12,9 @@ constexpr int lookback_count = 4;
 /// Six standard deviations of the difference of two readings with 0.5% of noise.
 constexpr double max_noise_share = 0.04;
 
-/// A meter differs from its model by at most these multiples of the model's swing and error.
+/// A meter differs from its model by at most this multiple of the model's swing, unless a fault has
+/// upset that.
 constexpr double max_swing_ratio = 1.2;
-constexpr double max_upset_ratio = 3;
 
 /// The model's inertial power is wrong by about this share.
 constexpr float inertial_error_share = 0.2F;
@@ -92,9 +92,10 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
   // Two samples must disagree, because the relays' readings can be a sample later.
   const std::size_t bus = to_index(grid.units[unit].bus);
   const UnitValues& values = newest.units[unit];
-  const double tolerance_mw = max_noise_share * grid.units[unit].rating_mva +
-                              max_swing_ratio * values.swing_mw + max_upset_ratio * values.upset_mw;
-  if (std::all_of(
+  const double tolerance_mw =
+      max_noise_share * grid.units[unit].rating_mva + max_swing_ratio * values.swing_mw;
+  if (values.upset_mw < max_noise_share / 4 * grid.units[unit].rating_mva &&
+      std::all_of(
           history.end() - 2, history.end(),
           [&](const BalanceSample& sample) {
             const UnitValues& item = sample.units[unit];

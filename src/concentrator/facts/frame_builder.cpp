@@ -85,11 +85,10 @@ FrameBuilder::Slot* FrameBuilder::find_slot(GridTime now, SampleIndex index) {
   return index == slot.index ? &slot : nullptr;
 }
 
-void FrameBuilder::record_delay(Duration delay) {
-  mean_latency_s_ += (to_seconds(delay) - mean_latency_s_) / std::ssize(substations_);
-  latency_ =
-      std::max(latency_, std::min({delay, 2 * from_seconds(mean_latency_s_) + max_extra_latency,
-                                   overload_report_delay_limit - 3 * sample_period}));
+void FrameBuilder::record_delay(Duration delay, std::size_t source_count, double& mean_delay_s) {
+  mean_delay_s += (to_seconds(delay) - mean_delay_s) / static_cast<double>(source_count);
+  latency_ = std::max(latency_, std::min({delay, 2 * from_seconds(mean_delay_s) + max_extra_latency,
+                                          overload_report_delay_limit - 3 * sample_period}));
 }
 
 void FrameBuilder::add_reading(GridTime now, std::size_t part,
@@ -108,7 +107,7 @@ void FrameBuilder::add_reading(GridTime now, std::size_t part,
   }
   if (previous_count == 0) {
     ++slot->substation_count;
-    record_delay(now - to_sample_time(slot->index));
+    record_delay(now - to_sample_time(slot->index), substations_.size(), mean_reading_delay_s_);
   }
 }
 
@@ -123,7 +122,7 @@ bool FrameBuilder::add_meter_reading(GridTime now, UnitId unit, const wire::Mete
     if (age == 0 && !sample.is_online) {
       is_new = true;
       ++slot->meter_count;
-      record_delay(now - to_sample_time(slot->index));
+      record_delay(now - to_sample_time(slot->index), slot->meters.size(), mean_meter_delay_s_);
       sample.is_online = reading.is_online();
     }
     sample.mw = reading.output_mw(age);
@@ -132,10 +131,13 @@ bool FrameBuilder::add_meter_reading(GridTime now, UnitId unit, const wire::Mete
   return is_new;
 }
 
-/// A relay alternates between its concentrators, so the sample two earlier shows what to expect.
+/// A relay alternates between its concentrators, so the newest overdue sample of the same parity
+/// shows what to expect.
 bool FrameBuilder::is_complete(const Slot& slot) const {
-  const Slot& earlier = slots_[(slot.index + std::ssize(slots_) - 2) % std::ssize(slots_)];
-  return earlier.index == slot.index - 2 && slot.substation_count >= earlier.substation_count &&
+  const SampleIndex age =
+      std::min<SampleIndex>(2 * (count_samples(latency_) / 2 + 1), std::ssize(slots_) - 2);
+  const Slot& earlier = slots_[(slot.index + std::ssize(slots_) - age) % std::ssize(slots_)];
+  return earlier.index == slot.index - age && slot.substation_count >= earlier.substation_count &&
          slot.robust_count >= earlier.robust_count && slot.meter_count >= earlier.meter_count;
 }
 

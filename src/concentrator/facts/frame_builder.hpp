@@ -66,7 +66,7 @@ class FrameBuilder {
   };
 
   Slot* find_slot(GridTime now, SampleIndex index);
-  void record_delay(Duration delay);
+  void record_delay(Duration delay, std::size_t source_count, double& mean_delay_s);
   bool is_complete(const Slot& slot) const;
   GridFrame build_frame(const Slot& slot, const ShedLedger& ledger);
 
@@ -76,7 +76,8 @@ class FrameBuilder {
   std::vector<float> voltages_pu_;
   SampleIndex taken_index_ = 0;
   Duration latency_{};
-  double mean_latency_s_ = 0;
+  double mean_reading_delay_s_ = 0;
+  double mean_meter_delay_s_ = 0;
 };
 
 }  // namespace zomara
