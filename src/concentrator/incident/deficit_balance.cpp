@@ -42,6 +42,9 @@ constexpr double governor_error_share = 0.1;
 constexpr double deficit_error_share = 0.04;
 constexpr double swing_error_s = 0.04;
 
+/// The same for the swing that a fault leaves, and the motors that accelerate after it.
+constexpr double fault_error_s = 0.02;
+
 /// A loss and its shed change the line losses by at most this share of the loss.
 constexpr double max_line_loss_share = 0.25;
 
@@ -60,16 +63,6 @@ double fit_slope(const std::vector<double>& times_s, const std::vector<double>& 
 }
 
 }  // namespace
-
-bool DeficitTracker::do_units_supply_load() const {
-  double output_mw = 0;
-  for (const UnitStates::State& unit : units_.get_states()) {
-    output_mw += unit.is_online ? unit.output_mw : 0;
-  }
-  // After a step, telemetry and the loads are of different times.
-  return find_largest_step_mw() < ShedSchedule::min_loss_mw && output_mw > header_.load_mw() &&
-         output_mw < (1 + max_network_loss_share) * header_.load_mw();
-}
 
 /// Line losses are quadratic in the angles, so their change is exactly the sum, over the sources,
 /// of the change of angle times the sum of the earlier and the present output.
@@ -104,7 +97,7 @@ BalanceRow DeficitTracker::make_row(SampleIndex first, SampleIndex index, double
         item.location->is_distinct()) {
       // A source that large would have shown in the earlier balance, so the step is added load.
       const bool is_added_load =
-          item.is_load_supplied &&
+          item.is_deferred &&
           item.location->flow_mw > 2 * max_network_loss_share * swing_model_->get_load_mw();
       terms_mw[BalanceRow::line_loss] +=
           ((is_added_load ? 0 : 2) - (index < item.first_index ? 0 : 1)) * item.location->flow_mw *
@@ -272,6 +265,15 @@ bool DeficitTracker::is_settled(SampleIndex index) const {
          !has_opening_near(index - 2);
 }
 
+double DeficitTracker::measure_fault_swing_mva(SampleIndex index) const {
+  double mva = 0;
+  for (const Disturbance& item : disturbances_) {
+    mva +=
+        item.fault_mva * std::exp(std::min<double>(0, item.last_index - index) / swing_decay_count);
+  }
+  return mva;
+}
+
 /// The slope of the energy that rotors, governors, relief and openings have supplied is the
 /// deficit.
 std::optional<PowerEstimate> DeficitTracker::measure_deficit(SampleIndex onset) const {
@@ -329,7 +331,8 @@ std::optional<PowerEstimate> DeficitTracker::measure_deficit(SampleIndex onset) 
       std::hypot(
           std::hypot(voltage_exponent_sigma * voltage_mw, governor_error_share * governor_mw),
           (has_wrong_angle ? max_line_loss_share / 4 : deficit_error_share) * total_mw,
-          swing_error_s * total_mw / (times_s.back() - times_s.front()))};
+          std::hypot(swing_error_s * total_mw, fault_error_s * measure_fault_swing_mva(first)) /
+              (times_s.back() - times_s.front()))};
 }
 
 Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
@@ -364,6 +367,11 @@ Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
   }
   double inertial_mw = swing_model_->get_inertia(now) * (earlier_hz - newest_hz) /
                        to_seconds((last - first) * sample_period);
+  // A resistive fault lowers frequency only until it clears.
+  if (!disturbances_.empty() && disturbances_.back().has_drawn_power &&
+      disturbances_.back().get_settled_index(schedule_) > std::max(first, get_last_shed_index())) {
+    inertial_mw = std::min(inertial_mw, measure_fall_after_jumps_mw(disturbances_.back()));
+  }
   double opened_mw = 0;
   for (auto entry = openings_.upper_bound(first); entry != openings_.end(); ++entry) {
     opened_mw += (entry->second.automatic_mw + std::max(0.0, entry->second.manual_mw)) *

@@ -81,7 +81,8 @@ DeficitTracker::DeficitTracker(const Grid& grid, const SystemOptions& options)
       schedule_(options),
       trace_(grid, options),
       playback_(grid, options),
-      votes_(grid) {}
+      votes_(grid),
+      breakers_(grid.units.size()) {}
 
 void DeficitTracker::set_model(const wire::GridModel& model) {
   if (model.units_size() != std::ssize(grid_->units) ||
@@ -98,6 +99,7 @@ void DeficitTracker::set_model(const wire::GridModel& model) {
 
 void DeficitTracker::set_header(const wire::TableHeader& header) {
   header_ = header;
+  unmetered_.add_header(header);
   if (!is_ready()) {
     return;
   }
@@ -326,6 +328,11 @@ void DeficitTracker::add_vote(BusId bus, const wire::LossVote& vote) {
   has_new_evidence_ = true;
 }
 
+void DeficitTracker::add_meter_reading(UnitId unit, const wire::MeterReading& reading) {
+  breakers_.add_reading(unit, reading);
+  has_new_evidence_ |= !reading.is_online();
+}
+
 bool DeficitTracker::has_opening_near(SampleIndex index) const {
   return openings_.lower_bound(index - schedule_.jump_count) != openings_.upper_bound(index + 1);
 }
@@ -405,6 +412,9 @@ void DeficitTracker::add_frame(BusFrame frame) {
     return;
   }
   playback_.add_frame(trace_);
+  if (!disturbances_.empty()) {
+    disturbances_.back().earlier_trip_margin = disturbances_.back().get_location().trip_margin;
+  }
   has_new_evidence_ = true;
   while (!disturbances_.empty() && index - disturbances_.front().last_index > retention_count) {
     disturbances_.pop_front();
@@ -477,7 +487,7 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
                           (newest.is_located() ? 0 : schedule_.jump_count - 1);
       return;
     } else {
-      set_location(newest, std::nullopt);
+      record_fault(newest);
       // Only the net effect of a fault matters.
       newest.last_index = index;
       newest.tail_count = 0;
@@ -494,7 +504,7 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
   disturbances_.push_back({earliest_index, index});
   Disturbance& added = disturbances_.back();
   added.swing_mw = swing_mw;
-  added.is_load_supplied = do_units_supply_load();
+  added.unmetered_mw = unmetered_.get_max_mw();
   if (const OscillationFilter& oscillation = trace_.get_oscillation(); oscillation.is_uncertain()) {
     added.oscillation_mw = oscillation.get_rocof_hz_per_s() * swing_model_->get_inertia(index);
   }
@@ -621,18 +631,16 @@ void DeficitTracker::update_sizes() {
     set_location(newest, std::nullopt);
     disturbances_.pop_back();
     Disturbance& fault = disturbances_.back();
-    set_location(fault, std::nullopt);
+    record_fault(fault);
     fault = {.first_index = fault.first_index,
              .last_index = now - schedule_.jump_count,
-             .swing_mw = fault.swing_mw};
+             .swing_mw = fault.swing_mw,
+             .unmetered_mw = fault.unmetered_mw,
+             .fault_mva = fault.fault_mva,
+             .has_drawn_power = true};
     return restart_playback(fault);
   }
-  // The swings of restarted machines hide a small step at first.
-  const bool is_newly_confirmed =
-      (!newest.is_over || (!newest.is_confirmed && !newest.is_single_jump() &&
-                           get_last_shed_index() < newest.first_index - baseline_count)) &&
-      age < ShedSchedule::max_fault_count && is_power_step(newest);
-  newest.is_confirmed |= is_newly_confirmed;
+  const bool is_newly_confirmed = confirm_step(newest);
   if (!newest.is_over && now - newest.last_index + 1 >= schedule_.confirmation_count &&
       is_swing(newest)) {
     set_location(newest, std::nullopt);

@@ -7,7 +7,9 @@
 #include "concentrator/incident/fleet_load.hpp"
 #include "concentrator/incident/fleet_trace.hpp"
 #include "concentrator/incident/loss_locator.hpp"
+#include "concentrator/incident/unit_breakers.hpp"
 #include "concentrator/incident/vote_pool.hpp"
+#include "model/bound/unmetered_generation.hpp"
 
 namespace zomara {
 
@@ -33,6 +35,7 @@ class DeficitTracker {
   bool is_ready() const { return !models_.empty() && header_.orders_size() > 0; }
 
   void add_vote(BusId bus, const wire::LossVote& vote);
+  void add_meter_reading(UnitId unit, const wire::MeterReading& reading);
   void add_frame(BusFrame frame);
 
   /// Call it while any concentrator is disturbed, before `update_sizes`.
@@ -72,6 +75,15 @@ class DeficitTracker {
 
   /// Whether frequency is at the edge of the steady band, and not by a forced oscillation.
   bool is_frequency_low() const;
+
+  /// The generation that can explain `disturbance`, and its exposure to a fault. It has no size.
+  StepEvidence describe_step(const Disturbance& disturbance) const;
+
+  /// Whether the newest samples may be in a fault that draws real power, or just after one.
+  bool is_near_resistive_fault() const;
+
+  /// What is left at `index` of the swings that faults have started. A later fault counts wholly.
+  double measure_fault_swing_mva(SampleIndex index) const;
 
   /// The newest sample at which a breaker has opened, or may.
   SampleIndex get_last_shed_index() const;
@@ -142,7 +154,12 @@ class DeficitTracker {
   bool is_in_fault(const Disturbance& disturbance) const;
   bool is_power_step(const Disturbance& disturbance) const;
 
-  bool do_units_supply_load() const;
+  bool has_second_signal(const Disturbance& disturbance, std::uint32_t unit) const;
+  double measure_fall_after_jumps_mw(const Disturbance& disturbance) const;
+  bool exceeds_generation(const Disturbance& disturbance) const;
+  void record_fault(Disturbance& disturbance);
+  bool confirm_step(Disturbance& disturbance) const;
+
   BalanceRow make_row(SampleIndex first, SampleIndex index, double load_mw) const;
   std::vector<BalanceRow> make_rows(SampleIndex first) const;
   void use_bus_frequency(SampleIndex index, double size_mw, BalanceRow& row) const;
@@ -168,9 +185,11 @@ class DeficitTracker {
   std::deque<wire::GridModel> models_;  ///< Newest first. Relays change models at different times.
   wire::TableHeader header_;
   UnitStates units_;
+  UnmeteredGeneration unmetered_;
   FleetTrace trace_;
   GridPlayback playback_;
   VotePool votes_;
+  UnitBreakers breakers_;
   bool has_new_evidence_ = false;
 
   // The grid as it was before the disturbances that are not final, less the units known to have

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/bound/deficit_bound.hpp"
 #include "model/signatures/shed_schedule.hpp"
 #include "model/signatures/unit_states.hpp"
 
@@ -93,8 +94,13 @@ struct Disturbance {
   double swing_mw = 0;
   /// The power that an oscillation imitates, if it could not be subtracted exactly.
   double oscillation_mw = 0;
-  /// The units supplied all of the load before it, so it is no loss of another source.
-  bool is_load_supplied = false;
+  double unmetered_mw = 0;  ///< The most that a source that is no unit can have lost.
+  /// The flows fit a step of power that no generation explains. It is a resistive fault, unless it
+  /// outlasts the longest one.
+  bool is_deferred = false;
+  double earlier_trip_margin = 0;  ///< `Location::trip_margin` one sample before.
+  double fault_mva = 0;          ///< What the flows showed before its last jump, if it has several.
+  bool has_drawn_power = false;  ///< That was a loss of power which no generation explains.
   /// The bus with the deepest dip, if its first jump was a line fault. A later loss can hide that.
   std::optional<std::size_t> fault_bus;
   double early_mw = 0;  ///< The loss that the flows showed before any fault.
@@ -121,6 +127,13 @@ struct Disturbance {
   }
   bool is_located() const { return location && location->is_distinct(); }
   bool is_single_jump() const { return first_index == last_index; }
+  FaultExposure get_fault_exposure(SampleIndex now) const {
+    if (!is_single_jump()) {
+      return FaultExposure::in_or_after;
+    }
+    return now - first_index > ShedSchedule::max_fault_count ? FaultExposure::none
+                                                             : FaultExposure::possible;
+  }
   /// The first sample that the playback describes again. After several jumps it is restarted, which
   /// needs a frequency that they have left.
   SampleIndex get_settled_index(const ShedSchedule& schedule) const {

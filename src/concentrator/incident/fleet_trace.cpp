@@ -377,6 +377,15 @@ double FleetTrace::estimate_export_noise_mw(std::size_t bus) const {
          median_noise_scale;
 }
 
+bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
+  const Trace& means = trace.get_means();
+  const double lowest_hz = trace.get_lowest_deviation_hz();
+  return (lowest_hz < -1.3 * schedule.hold_fall_hz &&
+          trace.get_sustained_deviation_hz() < -0.7 * schedule.hold_fall_hz) ||
+         (lowest_hz < -0.8 * schedule.hold_fall_hz &&
+          means.get_point(means.get_newest_index()).deviation_hz < -schedule.hold_fall_hz);
+}
+
 std::vector<std::size_t> FleetTrace::list_zones(SampleIndex first) const {
   std::vector<bool> is_missing(has_relay_.size());
   for (auto frame = frames_.rbegin(); frame != frames_.rend() && frame->index >= first; ++frame) {

@@ -153,4 +153,7 @@ class FleetTrace {
   SampleIndex jump_index_ = to_sample_index(distant_past);
 };
 
+/// Whether frequency has fallen so far that no loss may wait.
+bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule);
+
 }  // namespace zomara

@@ -8,6 +8,7 @@ namespace zomara {
 namespace {
 
 constexpr int ramp_window_count = count_samples(400ms);
+constexpr int long_window_count = 3 * ramp_window_count;
 constexpr int recovery_window_count = count_samples(1s);
 constexpr int evaluation_period_count = count_samples(200ms);
 
@@ -88,6 +89,12 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
       tracker.measure_imbalance(has_round ? ramp_window_count : emergency_window_count);
   const SwingModel& model = tracker.get_swing_model();
   const double inertia = model.get_inertia(now);
+  if (tracker.is_near_resistive_fault() &&
+      !is_nadir_at_risk(tracker.get_trace().get_lowest_deviation_hz(),
+                        imbalance.inertial_mw / inertia, replacement_time_s,
+                        options_.minimum_hz - options_.nominal_hz)) {
+    return 0;
+  }
   // Governors that have backed off for a drop of load have the reserve for its return.
   const bool is_returned_load = imbalance.total_mw < 1.3 * sum_returned_load_mw(tracker);
   if (imbalance.inertial_mw <= 0 ||
@@ -130,11 +137,14 @@ double FrequencyRules::size_ramp(const DeficitTracker& tracker, const NetDeficit
   const SampleIndex now = tracker.get_newest_index();
   const auto& disturbances = tracker.get_disturbances();
   if (now % (evaluation_period_count / 2) != 0 || !tracker.is_frequency_low() ||
-      incident.held_mw > 0) {
+      incident.held_mw > 0 || tracker.is_near_resistive_fault()) {
     return 0;
   }
 
-  double allowance_mw = compute_remainder_mw(tracker) + sum_returned_load_mw(tracker);
+  // A resistive fault draws its power for a part of the longer window.
+  const double fault_mw = ramp_share * ShedSchedule::max_fault_count / long_window_count *
+                          tracker.measure_fault_swing_mva(now - long_window_count);
+  double allowance_mw = compute_remainder_mw(tracker) + sum_returned_load_mw(tracker) + fault_mw;
   for (const Disturbance& item : disturbances) {
     // A jump that began at a normal frequency may be a fault, and is sized first.
     if ((!item.size || item.may_reverse) &&
@@ -151,7 +161,7 @@ double FrequencyRules::size_ramp(const DeficitTracker& tracker, const NetDeficit
   // A swing or a forced oscillation does not last for the longer window.
   const double mw = std::min(
       ramp_share * tracker.measure_imbalance(ramp_window_count).total_mw - allowance_mw,
-      2 * (ramp_share * tracker.measure_imbalance(3 * ramp_window_count).total_mw - allowance_mw) -
+      2 * (ramp_share * tracker.measure_imbalance(long_window_count).total_mw - allowance_mw) -
           tracker.get_resolution_mw());
   return mw > tracker.get_resolution_mw() / 2
              ? std::min(mw, tracker.get_swing_model().get_largest_rating_mw() / 2)

@@ -25,6 +25,11 @@ class IncidentMonitor {
   /// `report` is the newest of a relay of this shard.
   void handle_report(GridTime now, const Report& report, bool has_sensor_alarm);
 
+  /// `reading` is valid.
+  void handle_meter_reading(GridTime /*now*/, UnitId unit, const wire::MeterReading& reading) {
+    tracker_.add_meter_reading(unit, reading);
+  }
+
   // These return false for an invalid message.
   bool handle_vote(GridTime now, FeederId sender, const wire::LossVote& vote);
   bool handle_update(GridTime now, std::uint32_t sender, const wire::ShardUpdate& update,

@@ -18,9 +18,6 @@ constexpr int max_exact_return_count = count_samples(50s);
 /// Governors have absorbed an older drop, so it is no part of a loss's net deficit.
 constexpr int max_offset_count = count_samples(2s);
 
-/// The measured deficit overrides the proven one if they differ by this many standard deviations.
-constexpr double proof_sigmas = 1.5;
-
 constexpr double contradiction_sigmas = 2.5;
 
 /// The error of the playback that the variance of a size omits.
@@ -194,9 +191,11 @@ bool changes_deficit(const Disturbance& step, double resolution_mw) {
 }
 
 /// The part of the size of `loss` that needs no further measurement.
-double compute_proven_mw(const Disturbance& loss) {
+double compute_proven_mw(const Disturbance& loss, const DeficitTracker& tracker) {
   const std::optional<PowerEstimate>& output = loss.get_location().output;
-  double mw = loss.is_independent_step() ? loss.size->mean_mw - loss.growth_mw : 0;
+  StepEvidence step = tracker.describe_step(loss);
+  step.size_mw = loss.is_independent_step() ? loss.size->mean_mw - loss.growth_mw : 0;
+  double mw = bound_step_mw(step);
   if (loss.is_reported && output) {
     mw = std::max(mw, output->mean_mw - loss.location->other_mw);
   }
@@ -215,27 +214,30 @@ SampleIndex find_earliest_onset(const std::deque<Disturbance>& disturbances,
 
 /// Sizes from samples among jumps and openings have errors far beyond their variance. So a deficit
 /// above the proven one must also show in the course of frequency since the newest jump.
-/// That measurement is too low by the surplus of a manual shed, which is at most `manual_mw`.
-void reconcile_deficit(NetDeficit& incident, double manual_mw) {
-  double mw = std::min(incident.deficit_mw, (1 + min_round_share) * incident.proven_mw);
-  double variance = mw < incident.deficit_mw ? incident.proven_variance : incident.open_variance;
+/// That measurement is too low by the surplus of a manual shed.
+void reconcile_deficit(NetDeficit& incident, const DeficitTracker& tracker) {
+  const double claimed_mw = incident.deficit_mw;
+  const double proven_mw = std::min(claimed_mw, (1 + min_round_share) * incident.proven_mw);
+  // The swing equation also measures a resistive fault that has not cleared.
+  const StepEvidence newest = tracker.describe_step(tracker.get_disturbances().back());
+  const bool is_clear = newest.exposure != FaultExposure::possible || newest.is_urgent;
+  double mw = std::max(proven_mw, bound_deficit_mw(claimed_mw, incident.proven_mw,
+                                                   is_clear ? incident.measured : std::nullopt));
+  double variance = proven_mw < claimed_mw ? incident.proven_variance : incident.open_variance;
   if (const auto& measured = incident.measured) {
-    if (measured->mean_mw - proof_sigmas * measured->sigma_mw > incident.proven_mw &&
-        mw < incident.deficit_mw) {
-      mw = std::min(incident.deficit_mw, measured->mean_mw);
+    if (mw > proven_mw) {
       // The playback of a clean step keeps its own accuracy, once that measurement agrees.
-      const double sigma_mw = incident.is_clean_step() && mw == incident.deficit_mw
+      const double sigma_mw = incident.is_clean_step() && mw == claimed_mw
                                   ? std::min(measured->sigma_mw, size_bias_share * mw)
                                   : measured->sigma_mw;
-      variance =
-          incident.open_variance > 0
-              ? std::max(mw < incident.deficit_mw ? 0 : incident.open_variance, sigma_mw * sigma_mw)
-              : 0;
+      variance = incident.open_variance > 0
+                     ? std::max(mw < claimed_mw ? 0 : incident.open_variance, sigma_mw * sigma_mw)
+                     : 0;
     }
     // Two steps can each claim the same loss.
     if (incident.last->swing_mw > 0) {
-      mw = std::min(
-          mw, std::max(0.0, measured->mean_mw + manual_mw + bound_sigmas * measured->sigma_mw));
+      mw = std::min(mw, std::max(0.0, measured->mean_mw + tracker.sum_manual_mw() +
+                                          bound_sigmas * measured->sigma_mw));
     }
     // What the playback leaves of generation that has returned is its own error.
     const PowerEstimate settled = incident.last->measured.value_or(*measured);
@@ -316,26 +318,11 @@ void complete_small_loss(const DeficitTracker& tracker, NetDeficit& incident) {
 
 }  // namespace
 
-bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
-  const Trace& means = trace.get_means();
-  const double lowest_hz = trace.get_lowest_deviation_hz();
-  return (lowest_hz < -1.3 * schedule.hold_fall_hz &&
-          trace.get_sustained_deviation_hz() < -0.7 * schedule.hold_fall_hz) ||
-         (lowest_hz < -0.8 * schedule.hold_fall_hz &&
-          means.get_point(means.get_newest_index()).deviation_hz < -schedule.hold_fall_hz);
-}
-
 bool is_voltage_collapsing(const DeficitTracker& tracker, const Disturbance& loss) {
   const float voltage_pu =
       tracker.get_trace().get_means().get_point(tracker.get_newest_index()).voltage_pu;
   return tracker.measure_voltage_decline_pu(loss) >
          (voltage_pu < min_hold_voltage_pu ? 0 : (1 - min_hold_voltage_pu) * 0.6);
-}
-
-bool is_significant(const PowerEstimate& size) {
-  // A surplus only prevents shedding, so it needs less proof than a deficit.
-  return size.mean_mw > std::max(min_loss_mw, min_loss_mw / 1.5 + bound_sigmas * size.sigma_mw) ||
-         -size.mean_mw > std::max(0.7 * min_loss_mw, size.sigma_mw);
 }
 
 NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& schedule) {
@@ -381,9 +368,9 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
               1.25 * schedule.hold_fall_hz);
       incident.deficit_mw += incident.last_mw;
       incident.confirmed_mw += disturbance.is_confirmed ? incident.last_mw : 0;
-      incident.proven_mw += std::min(incident.last_mw, compute_proven_mw(disturbance));
-      incident.tripped_mw +=
-          disturbance.is_reported ? std::min(incident.last_mw, compute_proven_mw(disturbance)) : 0;
+      const double proven_mw = std::min(incident.last_mw, compute_proven_mw(disturbance, tracker));
+      incident.proven_mw += proven_mw;
+      incident.tripped_mw += disturbance.is_reported ? proven_mw : 0;
       const double variance = disturbance.is_final ? 0 : std::pow(disturbance.size->sigma_mw, 2);
       incident.open_variance += variance;
       incident.size_variance += std::pow(disturbance.size->sigma_mw, 2);
@@ -400,7 +387,7 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
   }
   incident.onset_index = find_earliest_onset(tracker.get_disturbances(), *incident.first);
   incident.measured = tracker.measure_deficit(incident.onset_index);
-  reconcile_deficit(incident, tracker.sum_manual_mw());
+  reconcile_deficit(incident, tracker);
   apply_final_measurement(tracker, incident);
   complete_small_loss(tracker, incident);
   incident.shed_mw = tracker.sum_automatic_mw(incident.onset_index);

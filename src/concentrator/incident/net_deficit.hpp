@@ -4,9 +4,6 @@
 
 namespace zomara {
 
-/// The lower bound is this many standard deviations under the estimate.
-inline constexpr double bound_sigmas = 3;
-
 /// A smaller share of the deficit does not justify a round.
 inline constexpr double min_round_share = 0.02;
 
@@ -49,15 +46,9 @@ struct NetDeficit {
   }
 };
 
-/// Whether frequency has fallen so far that no loss may wait.
-bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule);
-
 /// Whether `loss` depresses the voltage of the whole grid so far that machines may lose synchronism
 /// before frequency shows an emergency.
 bool is_voltage_collapsing(const DeficitTracker& tracker, const Disturbance& loss);
-
-/// Whether `size` is beyond load switching.
-bool is_significant(const PowerEstimate& size);
 
 NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& schedule);
 

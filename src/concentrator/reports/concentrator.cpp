@@ -137,9 +137,11 @@ class Concentrator::Implementation {
     }
     ++accepted_reading_count_;
     meters_.add_reading(UnitId{sender.index}, reading);
-    if (auto* monitor = std::get_if<FleetMonitor>(&monitor_)) {
-      monitor->handle_meter_reading(now.grid, UnitId{sender.index}, reading);
-    }
+    std::visit(
+        [&](auto& monitor) {
+          monitor.handle_meter_reading(now.grid, UnitId{sender.index}, reading);
+        },
+        monitor_);
     return true;
   }
 

@@ -173,8 +173,11 @@ TEST(DeficitTracker, SizesAddedLoadWithinTheTolerance) {
   for (std::size_t bus = 0; bus < 40; bus += 5) {
     TrackedGrid run;
     run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), 100});
-    run.run_until(event_time + 400ms);
-    const double size_mw = run.tracker.get_disturbances().at(0).size.value().mean_mw;
+    // No generation explains the step, so it may be a resistive fault until one would have cleared.
+    run.run_until(event_time + 480ms);
+    EXPECT_EQ(run.sum_deficit().deficit_mw, 0) << "bus " << bus;
+    run.run_until(event_time + 600ms);
+    const double size_mw = run.sum_deficit().deficit_mw;
     EXPECT_GT(size_mw, 90) << "bus " << bus;
     largest_mw = std::max(largest_mw, size_mw);
   }
