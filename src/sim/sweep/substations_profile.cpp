@@ -100,8 +100,13 @@ void fail_random_substations(ScenarioDraft& draft, double loss_s) {
 void draw_substations(ScenarioDraft& draft) {
   draw_dispatch(draft, 0);
   draw_plant_settings(draft);
-  draw_family(draft, {{"own", fail_own_substation},
-                      {"area", fail_area},
+  // Half of the draws lose every measurement near the loss, which is the hardest case.
+  const ScenarioFamily area{"area", fail_area};
+  draw_family(draft, {area,
+                      area,
+                      area,
+                      area,
+                      {"own", fail_own_substation},
                       {"neighbours", fail_neighbours},
                       {"cheapest", fail_cheapest_substations},
                       {"random", fail_random_substations}});
