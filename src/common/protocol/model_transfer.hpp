@@ -14,7 +14,8 @@ inline constexpr std::size_t model_hash_size = 20;
 /// The value of `TableSlice.model_hash` until the leader has built models. A relay keeps its own.
 inline constexpr const char* pending_model_hash = "pending";
 inline constexpr std::size_t model_chunk_size = 1280;
-inline constexpr std::size_t max_model_chunk_count = 256;
+/// The largest model has 336 signatures, 24 step responses and 72 incident responses, in 600 KB.
+inline constexpr std::size_t max_model_chunk_count = 512;
 
 /// One request is answered with at most this many chunks, which fit a default socket buffer.
 inline constexpr std::size_t max_chunks_per_request = 32;
