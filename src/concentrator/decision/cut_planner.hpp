@@ -33,7 +33,14 @@ class CutPlanner {
     double total_mw = 0;
   };
 
-  CutRequest request_deficit(const DeficitEstimator& estimator) const;
+  std::optional<double> compute_reach_mw(const DeficitEstimator& estimator) const;
+  CutRequest request_deficit(const DeficitEstimator& estimator,
+                             std::span<const LedgerEntry> entries) const;
+  bool request_top_up(const DeficitEstimator& estimator, const CutProgress& progress,
+                      SampleIndex last_opening_index, CutRequest& request);
+
+  /// The sample from which openings count toward the present cut.
+  SampleIndex get_first_index() const;
 
   SystemOptions options_;
   ShedSchedule schedule_;

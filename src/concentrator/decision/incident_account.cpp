@@ -20,9 +20,6 @@ constexpr double max_return_ratio = 1.2;
 /// Governors have absorbed an older drop of load, so it is no part of a loss's net deficit.
 constexpr int max_offset_count = count_samples(2s);
 
-/// From a sample until the openings that it causes have stopped the fall at every bus.
-constexpr double response_time_s = 0.3;
-
 }  // namespace
 
 bool is_frequency_urgent(const FleetTrace& trace, const ShedSchedule& schedule,
@@ -228,6 +225,10 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
         tally.held.empty() ? now : tally.held.front().step->first_index;
     return incident;
   }
+  incident.is_clear = std::ranges::none_of(steps, [&](const PowerStep& step) {
+    return step.follows_fault &&
+           step.last_index > incident.last_index - ShedSchedule::lasting_loss_count;
+  });
   const double offset_mw = sum_offset_mw(estimator, tally);
   const std::size_t first_step =
       std::ranges::lower_bound(steps, incident.first_index, {}, &PowerStep::first_index) -

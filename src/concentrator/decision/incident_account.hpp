@@ -6,6 +6,9 @@
 
 namespace zomara {
 
+/// From a sample until the openings that it causes have stopped the fall at every bus.
+inline constexpr double response_time_s = 0.3;
+
 /// The sum of the losses that are less than 10 s apart.
 struct IncidentDeficit {
   enum class Phase : std::uint8_t {
@@ -23,6 +26,7 @@ struct IncidentDeficit {
   double held_mw = 0;             ///< Losses that wait for their release.
   double optional_mw = 0;         ///< Imbalance that is shed only as far as frequency needs it.
   double returned_mw = 0;         ///< Load that has dropped and come back.
+  bool is_clear = false;          ///< No fault is near the newest released loss.
   std::optional<std::uint32_t> unit;  ///< If the newest released loss is a trip.
 };
 

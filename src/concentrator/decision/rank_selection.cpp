@@ -2,14 +2,13 @@
 
 namespace zomara {
 
-CutProgress sum_progress(std::span<const LedgerEntry> entries, double reach_mw) {
+CutProgress sum_progress(std::span<const LedgerEntry> entries, std::optional<double> reach_mw) {
   CutProgress progress;
   double position_mw = 0;
   for (const LedgerEntry& entry : entries) {
     const double load_mw = std::max(entry.load_mw, 0.0F);
-    const bool is_reserved =
-        entry.state == FeederState::silent &&
-        (position_mw + load_mw / 2 < reach_mw || (entry.was_in_round && reach_mw > 0));
+    const bool is_reserved = entry.state == FeederState::silent && reach_mw &&
+                             (position_mw + load_mw / 2 < *reach_mw || entry.was_in_round);
     const bool is_expected =
         entry.state == FeederState::open || entry.state == FeederState::opening;
     position_mw += load_mw;

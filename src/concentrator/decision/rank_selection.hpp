@@ -13,7 +13,9 @@ struct CutRequest {
   double limit_mw = 0;   ///< What is open or may still open stays within this.
   /// Ranks below one that a relay has opened on its own estimate are added up to this limit.
   double order_limit_mw = 0;
-  double reach_mw = 0;  ///< Silent relays within this much of the table may still open.
+  /// Silent relays within this much of the table, or in a round, may still open. With no value,
+  /// none may.
+  std::optional<double> reach_mw;
 };
 
 /// The sums of the ledger before any further round.
@@ -33,7 +35,7 @@ struct CutSelection {
 };
 
 /// `entries` ascend by rank.
-CutProgress sum_progress(std::span<const LedgerEntry> entries, double reach_mw);
+CutProgress sum_progress(std::span<const LedgerEntry> entries, std::optional<double> reach_mw);
 
 /// Every round passes here. Returns nothing if no further feeder should open.
 std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,

@@ -209,7 +209,8 @@ std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t or
                  .read_time<std::max(record.round_expiry, record.command_time) + opening_time_,
                             .is_recent_opening = now - record.round_expiry>
                      late_relay_timeout &&
-             now - std::max(record.command_time, loaded_time - (record.opening_index ? 0s : 1h)) <
+             now - std::max(record.command_time,
+                            record.opening_index ? loaded_time : distant_past) <
                  report_timeout_});
   }
   std::ranges::stable_sort(entries, {}, &LedgerEntry::rank);

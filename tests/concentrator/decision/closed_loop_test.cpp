@@ -1,0 +1,102 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "concentrator/decision/fleet_rig.hpp"
+
+namespace zomara {
+namespace {
+
+Verdict run_events(std::string_view events, bool has_meters = true,
+                   std::string_view dispatch = "peak") {
+  return FleetRig(parse_scenario(fmt::format("duration_s = 14\ndispatch = '{}'\n"
+                                             "system = {{unit_meters = {}, backup_trip = true}}\n"
+                                             "event = [{}]",
+                                             dispatch, has_meters, events),
+                                 "case.toml"))
+      .run_scenario();
+}
+
+MATCHER(HoldsPromises, "") {
+  *result_listener << format_verdict(arg);
+  return arg.is_passed();
+}
+
+constexpr std::string_view largest_trip = "{at_s = 1.507, type = 'unit_trip', unit = 'G01'}";
+
+TEST(ClosedLoop, RelievesAMeteredTripWithinTheGoal) {
+  const Verdict verdict = run_events(
+      fmt::format("{}, {{at_s = 1.507, type = 'crash', relays = 'random:46'}}", largest_trip));
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 150);
+}
+
+TEST(ClosedLoop, RelievesALossWithNoUnitWithinTheGoal) {
+  const Verdict verdict =
+      run_events("{at_s = 1.51, type = 'generation_loss', substation = 'S20', mw = 120}");
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 250);
+}
+
+TEST(ClosedLoop, FindsAnUnmeteredTripByPlayback) {
+  EXPECT_THAT(run_events(largest_trip, false), HoldsPromises());
+}
+
+TEST(ClosedLoop, AddsASecondTrip) {
+  EXPECT_THAT(run_events("{at_s = 1.5, type = 'unit_trip', unit = 'G03'},"
+                         "{at_s = 3.5, type = 'unit_trip', unit = 'G04'}"),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, SizesATripInADistantSagByItsMeter) {
+  EXPECT_THAT(run_events(fmt::format("{{at_s = 1.5, type = 'voltage_sag', substation = 'S23', "
+                                     "voltage_pu = 0.5, phase_deg = 20, duration_s = 0.3}}, {}",
+                                     largest_trip)),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, OpensNothingForAFaultOfAnyResistance) {
+  for (const double resistance_pu : {0.0, 0.28, 0.8}) {
+    for (const bool has_meters : {true, false}) {
+      const Verdict verdict =
+          run_events(fmt::format("{{at_s = 1.5, type = 'short_circuit', substation = 'S11', "
+                                 "resistance_pu = {}, duration_s = 0.12}}",
+                                 resistance_pu),
+                     has_meters);
+      EXPECT_THAT(verdict, HoldsPromises()) << resistance_pu << " " << has_meters;
+    }
+  }
+}
+
+TEST(ClosedLoop, NoFaultyMeterOpensAnythingOrMisleadsALaterTrip) {
+  for (const char* state : {"'false_trip'", "'frozen'", "'silent'", "'gain', magnitude = 1.5"}) {
+    const std::string fault =
+        fmt::format("{{at_s = 1, type = 'meter_fault', unit = 'G01', state = {}}}", state);
+    EXPECT_THAT(run_events(fault), HoldsPromises()) << state;
+    EXPECT_THAT(run_events(fmt::format("{}, {}", fault, largest_trip)), HoldsPromises()) << state;
+  }
+}
+
+TEST(ClosedLoop, ShedsNothingForGenerationThatReturnsAfterAFault) {
+  const Verdict verdict = run_events(
+      "{at_s = 1.5, type = 'voltage_sag', substation = 'S20', voltage_pu = 0.5, phase_deg = 10, "
+      "duration_s = 0.15}, {at_s = 1.51, type = 'generation_loss', substation = 'S20', mw = 50},"
+      "{at_s = 2.4, type = 'load_step', substation = 'S20', mw = -50}");
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_EQ(verdict.incidents.at(0).opening_count, 0);
+}
+
+TEST(ClosedLoop, OpensNothingForLoadThatDropsAndReturns) {
+  EXPECT_THAT(run_events("{at_s = 1.5, type = 'load_step', substation = 'S10', mw = -40},"
+                         "{at_s = 3, type = 'load_step', substation = 'S10', mw = 40}"),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, ReplacesCrashedSubstationsAroundTheLoss) {
+  EXPECT_THAT(run_events("{at_s = 1.5, type = 'crash', relays = 'substation:S01,S02,S03,S30'},"
+                         "{at_s = 1.5, type = 'unit_trip', unit = 'G02'}",
+                         true, "day"),
+              HoldsPromises());
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,81 @@
+#include "concentrator/decision/rank_selection.hpp"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+namespace zomara {
+namespace {
+
+/// Feeder i has rank i + 1 and 10 MW.
+std::vector<LedgerEntry> make_entries(const std::vector<FeederState>& states) {
+  std::vector<LedgerEntry> entries;
+  entries.reserve(states.size());
+  for (const FeederState state : states) {
+    const auto index = static_cast<std::uint32_t>(entries.size());
+    entries.push_back(
+        {.feeder = FeederId{index}, .rank = index + 1, .state = state, .load_mw = 10});
+  }
+  return entries;
+}
+
+using enum FeederState;
+
+TEST(SelectRank, RoundsToTheNearestFeederAndCountsWhatIsOpen) {
+  const auto entries = make_entries({open, opening, available, available, available});
+  EXPECT_EQ(select_rank(entries, {.target_mw = 34, .limit_mw = 99}).value().rank, 3);
+  EXPECT_EQ(select_rank(entries, {.target_mw = 36, .limit_mw = 99}).value().rank, 4);
+  EXPECT_FALSE(select_rank(entries, {.target_mw = 24, .limit_mw = 99}));
+}
+
+TEST(SelectRank, ReservesSilentLoadWithinTheReachUntilItsTimeHasPassed) {
+  const auto entries = make_entries({silent, available, silent, available, available, available});
+  const CutSelection reserving =
+      select_rank(entries, {.target_mw = 40, .limit_mw = 44, .reach_mw = 20}).value();
+  EXPECT_EQ(reserving.rank, 5);
+  EXPECT_THAT(reserving.excluded, testing::ElementsAre(FeederId{0}, FeederId{2}));
+  EXPECT_EQ(select_rank(entries, {.target_mw = 40, .limit_mw = 44}).value().rank, 6);
+}
+
+TEST(SelectRank, ReplacesAStuckBreakerAtOnce) {
+  const auto entries = make_entries({open, stuck, available, available});
+  EXPECT_EQ(select_rank(entries, {.target_mw = 20, .limit_mw = 22, .reach_mw = 20}).value().rank,
+            3);
+}
+
+TEST(SelectRank, FillsTheRanksBelowARelaysOwnOpeningOnlyWithinTheOrderLimit) {
+  auto entries = make_entries({available, available, open, available});
+  entries[2].is_recent_opening = true;
+  EXPECT_EQ(select_rank(entries, {.order_limit_mw = 99}).value().rank, 2);
+  EXPECT_FALSE(select_rank(entries, {.order_limit_mw = 15}));
+}
+
+RC_GTEST_PROP(SelectRank, WhatMayOpenStaysWithinTheLimitAndNoFollowerIsSkipped, ()) {
+  auto entries = make_entries(*rc::gen::container<std::vector<FeederState>>(
+      rc::gen::element(open, opening, available, available, late, pending, silent, stuck)));
+  for (LedgerEntry& entry : entries) {
+    entry.load_mw = static_cast<float>(*rc::gen::inRange(1, 60)) / 4;
+  }
+  const double deficit_mw = *rc::gen::inRange(0, 400);
+  const CutRequest request{
+      .target_mw = deficit_mw, .limit_mw = add_tolerance(deficit_mw), .reach_mw = 0.8 * deficit_mw};
+  const std::optional<CutSelection> selection = select_rank(entries, request);
+  RC_PRE(selection.has_value());
+  double position_mw = 0;
+  double worst_mw = 0;
+  for (const LedgerEntry& entry : entries) {
+    const bool is_excluded = std::ranges::count(selection.value().excluded, entry.feeder) > 0;
+    const bool follows_round = entry.rank <= selection.value().rank && !is_excluded;
+    const bool opens_alone =
+        entry.state == silent && position_mw + entry.load_mw / 2 < 0.8 * deficit_mw;
+    if (follows_round || opens_alone || entry.state == open || entry.state == opening ||
+        entry.state == pending) {
+      worst_mw += entry.load_mw;
+    }
+    RC_ASSERT(!is_excluded || entry.state == silent || entry.state == stuck);
+    position_mw += entry.load_mw;
+  }
+  RC_ASSERT(worst_mw <= request.limit_mw);
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,53 @@
+#include "concentrator/estimation/step_filter.hpp"
+
+#include <gtest/gtest.h>
+
+namespace zomara {
+namespace {
+
+/// 40 equations whose surplus rises by 50 MW at the 20th.
+std::vector<BalanceEquation> make_step() {
+  std::vector<BalanceEquation> equations(40, {.is_valid = true, .surplus_mw = -7, .noise_mw = 1});
+  for (BalanceEquation& equation : std::span(equations).subspan(20)) {
+    equation.surplus_mw += 50;
+  }
+  return equations;
+}
+
+constexpr std::array<LevelJump, 1> jumps{{{.index = 20, .sigma_mw = 1e3}}};
+
+TEST(FitLevels, SizesAJumpAsTheDifferenceOfTwoMeans) {
+  const LevelFit fit = fit_levels(make_step(), jumps);
+  EXPECT_NEAR(fit.sum_jumps(0, 1).mean_mw, 50, 1e-3);
+  EXPECT_NEAR(fit.sum_jumps(0, 1).sigma_mw, std::sqrt(2.0 / 20), 1e-3);
+  EXPECT_NEAR(fit.earlier_levels[0].mean_mw, -7, 1e-3);
+}
+
+TEST(FitLevels, AnUndeclaredJumpShowsAsAnInnovation) {
+  const LevelFit fit = fit_levels(make_step(), {});
+  EXPECT_NEAR(fit.innovations[19], 0, 1e-3);
+  EXPECT_GT(fit.innovations[20], 40);
+}
+
+TEST(FitLevels, ATermThatStepsWithTheJumpWidensItUntilTheTermChangesAgain) {
+  std::vector<BalanceEquation> equations = make_step();
+  for (BalanceEquation& equation : std::span(equations).subspan(20, 10)) {
+    equation.terms_mw[BalanceEquation::line_loss] = 6;
+    equation.surplus_mw += 6;
+  }
+  EXPECT_NEAR(fit_levels(std::span(equations).first(30), jumps).sum_jumps(0, 1).sigma_mw, 6, 0.1);
+  const PowerEstimate size = fit_levels(equations, jumps).sum_jumps(0, 1);
+  EXPECT_NEAR(size.mean_mw, 50, 0.1);
+  EXPECT_LT(size.sigma_mw, 0.5);
+}
+
+TEST(FitLevels, InvalidEquationsSizeNothing) {
+  std::vector<BalanceEquation> equations = make_step();
+  for (BalanceEquation& equation : std::span(equations).subspan(20)) {
+    equation.is_valid = false;
+  }
+  EXPECT_NEAR(fit_levels(equations, jumps).sum_jumps(0, 1).sigma_mw, 1e3, 1);
+}
+
+}  // namespace
+}  // namespace zomara

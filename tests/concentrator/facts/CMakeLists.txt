@@ -1,0 +1,1 @@
+zomara_add_test(facts zomara::facts zomara::input)

@@ -1,0 +1,113 @@
+#include "concentrator/facts/shed_ledger.hpp"
+
+#include <gmock/gmock.h>
+
+#include "common/input/grid_files.hpp"
+
+namespace zomara {
+namespace {
+
+/// Follows the first breaker of the first substation, which has rank 1.
+class ShedLedgerTest : public testing::Test {
+ protected:
+  ShedLedgerTest() {
+    auto slice = std::make_shared<wire::TableSlice>();
+    slice->mutable_header()->add_orders()->set_order_id(order_id);
+    wire::TableRow& row = *slice->add_rows();
+    row.set_feeder(to_index(grid.substations[0].feeders[0]));
+    row.set_state(wire::FEEDER_ARMED);
+    row.set_load_mw(2);
+    row.add_positions()->set_rank(1);
+    ledger.add_rows(slice);
+    reading.set_reporters(1);
+    reading.set_operable_breakers(1);
+    report_for(100ms);
+  }
+
+  void report_for(Duration duration) {
+    for (const GridTime end = now + duration; now < end;) {
+      now += sample_period;
+      reading.set_sample_index(to_sample_index(now));
+      ledger.add_reading(now, reading);
+    }
+  }
+
+  void send_round() {
+    wire::IncidentSummary summary;
+    summary.mutable_round()->set_order_id(order_id);
+    summary.mutable_round()->set_rank(1);
+    summary.mutable_round()->set_expiry_ns(to_nanoseconds(now + 60ms));
+    ledger.add_round(now, summary);
+  }
+
+  LedgerEntry get_entry() const { return ledger.list_entries(now, order_id, 0).at(0); }
+
+  static constexpr std::uint64_t order_id = 7;
+  Grid grid = load_grid();
+  ShedLedger ledger{grid, {}};
+  GridTime now{100s};
+  wire::SubstationReading reading;
+};
+
+TEST_F(ShedLedgerTest, AFeederInARoundIsOpeningUntilItIsReadOpen) {
+  EXPECT_EQ(get_entry().state, FeederState::available);
+  send_round();
+  report_for(60ms);
+  EXPECT_EQ(get_entry().state, FeederState::opening);
+  reading.set_open_breakers(1);
+  report_for(20ms);
+  EXPECT_EQ(get_entry().state, FeederState::open);
+  EXPECT_THAT(ledger.list_entries(now, order_id, to_sample_index(now) + 1), testing::IsEmpty());
+}
+
+TEST_F(ShedLedgerTest, AnUnheardFeederIsLateAndThenSilent) {
+  now += 200ms;
+  EXPECT_EQ(get_entry().state, FeederState::late);
+  now += 1s;
+  EXPECT_EQ(get_entry().state, FeederState::silent);
+  EXPECT_TRUE(get_entry().is_unread);
+  EXPECT_FALSE(get_entry().was_in_round);
+}
+
+TEST_F(ShedLedgerTest, AFeederThatFallsSilentInARoundMayHaveOpened) {
+  send_round();
+  now += 500ms;
+  EXPECT_EQ(get_entry().state, FeederState::silent);
+  EXPECT_TRUE(get_entry().was_in_round);
+}
+
+TEST_F(ShedLedgerTest, ABreakerThatIgnoresItsCommandIsStuckThoughANeighbourListsIt) {
+  send_round();
+  reading.set_commanded_breakers(1);
+  report_for(120ms);
+  reading.set_commanded_breakers(0);
+  report_for(100ms);
+  EXPECT_EQ(get_entry().state, FeederState::stuck);
+}
+
+TEST_F(ShedLedgerTest, ARelayThatReceivesNoSummaryIsSilentThoughItReports) {
+  ledger.set_summary_start(now);
+  report_for(300ms);
+  EXPECT_EQ(get_entry().state, FeederState::silent);
+  reading.set_connected_breakers(1);
+  report_for(20ms);
+  EXPECT_EQ(get_entry().state, FeederState::available);
+}
+
+TEST_F(ShedLedgerTest, AnOperatorsOpeningIsNoPartOfTheCut) {
+  reading.set_switched_breakers(1);
+  reading.set_open_breakers(1);
+  report_for(20ms);
+  EXPECT_THAT(ledger.list_entries(now, order_id, 0), testing::IsEmpty());
+}
+
+TEST_F(ShedLedgerTest, AnOlderReadingDoesNotUndoAnOpening) {
+  wire::SubstationReading older = reading;
+  reading.set_open_breakers(1);
+  report_for(20ms);
+  ledger.add_reading(now, older);
+  EXPECT_EQ(get_entry().state, FeederState::open);
+}
+
+}  // namespace
+}  // namespace zomara
