@@ -42,7 +42,6 @@ class Study {
       relays_.emplace_back(environment_, make_relay_config(index), services, concentrators_)
           .apply_action(start);
     }
-    meters_.emplace(environment_, relays_, concentrators_);
   }
 
   RunRecord run_scenario() {
@@ -104,7 +103,7 @@ class Study {
       send_telemetry(*telemetry);
     }
     bus_.publish_samples();
-    meters_->publish_samples();
+    meters_.publish_samples();
     environment_.scheduler.schedule_after(sample_period, [this] { advance_plant(); });
   }
 
@@ -184,7 +183,11 @@ class Study {
   std::deque<VirtualConcentrator> concentrators_;
   std::deque<VirtualRelay> relays_;
   VirtualBus bus_{environment_, relays_};
-  std::optional<VirtualMeters> meters_;
+  VirtualMeters meters_{environment_,
+                        [this](FeederId relay) { return relays_[to_index(relay)].get_condition(); },
+                        [this](NodeId sender, const OutgoingMessage& outgoing) {
+                          get_node(outgoing.destination).receive_message(sender, outgoing.message);
+                        }};
   bool is_finished_ = false;
 };
 

@@ -10,24 +10,23 @@ constexpr std::uint64_t meter_stream = 0x3e7e;
 
 }  // namespace
 
-VirtualMeters::VirtualMeters(Environment& environment, const std::deque<VirtualRelay>& relays,
-                             std::deque<VirtualConcentrator>& concentrators)
+VirtualMeters::VirtualMeters(Environment& environment, ConditionReader get_condition,
+                             Receiver receive_message)
     : environment_(environment),
+      get_condition_(std::move(get_condition)),
       random_(environment.scenario.seed, meter_stream),
-      datagrams_(environment.scheduler, [&concentrators](std::vector<Datagram>& batch) {
-        for (const auto& [sender, outgoing] : batch) {
-          concentrators[outgoing.destination.index].receive_message(sender, outgoing.message);
-        }
-      }) {
+      datagrams_(environment.scheduler,
+                 [receive = std::move(receive_message)](std::vector<Datagram>& batch) {
+                   for (const auto& [sender, outgoing] : batch) {
+                     receive(sender, outgoing);
+                   }
+                 }) {
   const Scenario& scenario = environment.scenario;
   const Grid& grid = *scenario.grid;
   for (std::size_t index = 0; scenario.options.unit_meters && index < grid.units.size(); ++index) {
     meters_.emplace_back(get_max_terminal_mva(grid.units[index]),
                          scenario.server_counts.concentrator_count);
-    link_relays_.emplace_back();
-    for (const FeederId feeder : list_link_relays(grid, to_id<UnitId>(index))) {
-      link_relays_.back().push_back(&relays[to_index(feeder)]);
-    }
+    link_relays_.push_back(list_link_relays(grid, to_id<UnitId>(index)));
   }
 }
 
@@ -56,9 +55,10 @@ void VirtualMeters::publish_samples() {
 }
 
 bool VirtualMeters::is_link_up(std::size_t unit_index) const {
-  const std::vector<const VirtualRelay*>& relays = link_relays_[unit_index];
-  return relays.empty() || std::ranges::any_of(relays, [](const VirtualRelay* relay) {
-           return relay->get_condition().is_running() && !relay->get_condition().is_outbound_lost;
+  const std::vector<FeederId>& relays = link_relays_[unit_index];
+  return relays.empty() || std::ranges::any_of(relays, [&](FeederId relay) {
+           const NodeCondition condition = get_condition_(relay);
+           return condition.is_running() && !condition.is_outbound_lost;
          });
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <deque>
+#include <functional>
 
 #include "meter/node/meter.hpp"
-#include "sim/study/virtual_relay.hpp"
+#include "sim/study/environment.hpp"
+#include "sim/study/node_condition.hpp"
 
 namespace zomara {
 
@@ -11,8 +12,10 @@ namespace zomara {
 /// so they change no other node's latencies.
 class VirtualMeters {
  public:
-  VirtualMeters(Environment& environment, const std::deque<VirtualRelay>& relays,
-                std::deque<VirtualConcentrator>& concentrators);
+  using ConditionReader = std::function<NodeCondition(FeederId relay)>;
+  using Receiver = std::function<void(NodeId sender, const OutgoingMessage& outgoing)>;
+
+  VirtualMeters(Environment& environment, ConditionReader get_condition, Receiver receive_message);
 
   /// Schedules the delivery of the plant's newest samples. Each meter gets its samples in order.
   void publish_samples();
@@ -28,9 +31,10 @@ class VirtualMeters {
   void deliver_samples(GridTime time, const std::vector<UnitSample>& samples);
 
   Environment& environment_;
+  ConditionReader get_condition_;
   Random random_;
   DelayQueue<Datagram> datagrams_;
-  std::vector<std::vector<const VirtualRelay*>> link_relays_;  ///< By unit.
+  std::vector<std::vector<FeederId>> link_relays_;  ///< By unit.
   std::vector<Meter> meters_;
   GridTime delivery_time_;
   Outbox outbox_;
