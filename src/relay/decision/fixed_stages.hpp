@@ -73,7 +73,8 @@ class FixedStageElement {
 };
 
 /// A two-out-of-three vote against a failed sensor: the stage is blocked only while two
-/// concentrators report a normal frequency, so one faulty concentrator blocks nothing.
+/// concentrators report a normal frequency for the relay's island, so one faulty concentrator
+/// blocks nothing.
 class StageBlocking {
  public:
   explicit StageBlocking(const SystemOptions& options);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "relay/decision/island_rules.hpp"
 #include "relay/decision/rocof_scheme.hpp"
 #include "relay/decision/standalone_scheme.hpp"
 #include "relay/decision/table_latch.hpp"
@@ -365,8 +366,8 @@ struct Protection::Implementation {
 
   /// Concentrators that report an emergency and issue no round have failed to size the loss. The
   /// relay then decides alone, until a round arrives or frequency has been steady for an incident.
-  void update_overdue_round(GridTime now, const wire::IncidentSummary& summary) {
-    const double fall_hz = -summary.deviation_hz();
+  void update_overdue_round(GridTime now, double deviation_hz) {
+    const double fall_hz = -deviation_hz;
     if (fall_hz > schedule.emergency_fall_hz) {
       if (now - std::exchange(last_emergency_time, now) > connection_timeout) {
         first_emergency_time = now;
@@ -553,8 +554,14 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   if (is_timely && (has_round || !is_shadowed())) {
     state.summary_time = now.grid;
     state.standalone.record_connection();
-    state.stage_blocking.add_report(now.grid, concentrator, summary.deviation_hz());
-    state.update_overdue_round(now.grid, summary);
+    const std::vector<FeederId>& feeders = state.settings.substation_feeders;
+    const double deviation_hz =
+        get_island_deviation_hz(summary, feeders.empty() ? state.settings.feeder : feeders.front());
+    state.stage_blocking.add_report(now.grid, concentrator, deviation_hz);
+    state.update_overdue_round(now.grid, deviation_hz);
+  }
+  if (is_valid && shows_surplus(state.identifier.get_trace(), summary, state.settings.options)) {
+    return;
   }
   if (has_round && state.scheme == Scheme::adaptive) {
     if (state.settings.options.backup_trip) {

@@ -16,7 +16,7 @@ struct ProtectionSettings {
   bool is_sheddable = true;
   std::optional<FixedStage> fixed_stage;
   SystemOptions options;
-  std::vector<FeederId> substation_feeders;  ///< In breaker order. Only backup trip needs them.
+  std::vector<FeederId> substation_feeders;  ///< In breaker order.
 };
 
 struct TripDecision {

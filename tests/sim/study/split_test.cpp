@@ -1,0 +1,59 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/study/study.hpp"
+
+namespace zomara {
+namespace {
+
+struct Split {
+  std::string name;
+  std::string dispatch;
+  std::vector<std::string> lines;
+  std::string settings;
+};
+
+Scenario make_scenario(const Split& split) {
+  std::string text =
+      fmt::format("duration_s = 14\ndispatch = '{}'\n{}\n", split.dispatch, split.settings);
+  for (const std::string& line : split.lines) {
+    text += fmt::format("[[event]]\nat_s = 2.013\ntype = 'line_trip'\nline = '{}'\n", line);
+  }
+  return parse_scenario(text, "split.toml");
+}
+
+using SplitStudy = testing::TestWithParam<Split>;
+
+TEST_P(SplitStudy, BothIslandsSurviveAndOnlyTheImportingOneSheds) {
+  const Scenario scenario = make_scenario(GetParam());
+  const RunRecord record = run_study(scenario);
+  ASSERT_EQ(record.islands.size(), 2);
+  EXPECT_THAT(record.losses, testing::IsEmpty());
+  const IslandRow& importer = *std::ranges::max_element(record.islands, {}, &IslandRow::import_mw);
+  EXPECT_THAT(record.breakers, testing::Not(testing::IsEmpty()));
+  for (const BreakerRow& row : record.breakers) {
+    EXPECT_THAT(importer.buses, testing::Contains((*scenario.grid)[row.feeder].bus));
+  }
+  for (const auto& [island, row] : record.island_frequency) {
+    ASSERT_GT(row.min_hz, 48) << "island " << island << " at " << row.time_s << " s";
+    ASSERT_TRUE(island != importer.island || row.max_hz < 51.5) << row.time_s << " s";
+  }
+  for (std::size_t index = 1; index < record.tables.size(); ++index) {
+    ASSERT_LE(record.tables[index].committed_s - record.tables[index - 1].committed_s, 2);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Study, SplitStudy,
+    testing::Values(
+        Split{"minority_imports", "night", {"L08", "L22"}},
+        Split{"minority_imports_without_wiring",
+              "night",
+              {"L08", "L22"},
+              "[system]\nbackup_trip = false\nunit_meters = false"},
+        Split{"one_substation_imports", "peak", {"L11", "L12", "L44"}, "[output_mw]\nG14 = 8"},
+        Split{"majority_imports", "day", {"L07", "L22", "L42"}}),
+    [](const testing::TestParamInfo<Split>& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace zomara
