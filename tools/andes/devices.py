@@ -79,6 +79,15 @@ class Machines(UnitGroup):
         reactances = self.system.Line.x.v[self.first_transformer:]
         return voltages[self.buses] * np.conj(drops / (1j * reactances))
 
+    def update_stator_variables(self) -> None:
+        """Makes the algebraic variables agree with a new guess of the terminal voltages."""
+        generator, buses = self.system.GENROU, self.system.Bus
+        angle = generator.delta.v - buses.a.v[self.first_terminal:]
+        magnitude = buses.v.v[self.first_terminal:]
+        generator.vd.v[:], generator.vq.v[:] = magnitude * np.sin(angle), magnitude * np.cos(angle)
+        generator.Id.v[:] = (generator.psi2d.v - generator.vq.v) / generator.xd2.v
+        generator.Iq.v[:] = (generator.vd.v - generator.psi2q.v) / generator.xd2.v
+
     def switch_unit(self, index: int, is_online: bool, bus_speed: float) -> None:
         generator, governor, buses = self.system.GENROU, self.system.IEESGO, self.system.Bus
         self.system.Line.u.v[self.first_transformer + index] = is_online
@@ -96,13 +105,18 @@ class Machines(UnitGroup):
         governor.F4_y.v[index] = stage_output * governor.K2.v[index]
         governor.F5_y.v[index] = stage_output * governor.K2.v[index] * governor.K3.v[index]
 
-    def set_inputs(self, setpoint: np.ndarray, is_online: np.ndarray, step_s: float) -> None:
+    def set_inputs(
+        self, setpoint: np.ndarray, is_online: np.ndarray, bus_islands: np.ndarray, step_s: float
+    ) -> None:
         generator, governor = self.system.GENROU, self.system.IEESGO
         # At the end of the step. Damping against an older mean would act as extra inertia.
         speed = self.get_speeds() + step_s * is_online * generator.omega.e / generator.M.v
         # ANDES damps against nominal speed, which would act as a governor with no delay or limit.
         damping = generator.D.v * is_online
-        generator.tm0.v[:] = setpoint + damping * (damping @ speed / (damping.sum() or 1))
+        islands = bus_islands[self.buses]
+        total_damping = np.maximum(np.bincount(islands, damping), 1e-12)
+        mean_speeds = np.bincount(islands, damping * speed) / total_damping
+        generator.tm0.v[:] = setpoint + damping * mean_speeds[islands]
         lower, upper = self.compute_response_limits(setpoint)
         # A limiter of ANDES adds both limits if they are equal.
         governor.PMIN.v[:] = self.initial_output + lower - 1e-9
@@ -216,6 +230,15 @@ class BusLoads:
             getattr(motor, prefix + "d").v[:] = -phasor.imag
             getattr(motor, prefix + "q").v[:] = phasor.real
 
+    def update_stator_variables(self) -> None:
+        """Makes the algebraic variables agree with a new guess of the bus voltages."""
+        motor = self.system.Motor3
+        voltage = (self.system.Bus.v.v * np.exp(1j * self.system.Bus.a.v))[: len(self.tap)]
+        current = (voltage - motor.e1q.v + 1j * motor.e1d.v) / (motor.rs.v + 1j * motor.x1.v)
+        for prefix, phasor in (("v", voltage), ("I", current)):
+            getattr(motor, prefix + "d").v[:] = -phasor.imag
+            getattr(motor, prefix + "q").v[:] = phasor.real
+
     def resize_motors(self, power: np.ndarray) -> None:
         motor = self.system.Motor3
         factor = power / self.motor_power
@@ -237,7 +260,10 @@ class BusLoads:
         static *= (voltage / limited) ** 2 * (1 + loads.frequency_factor * speed)
         return static + loads.motor_share * (self.system.Motor3.p.v / self.motor_power - static)
 
-    def set_inputs(self, demand: np.ndarray, injection: np.ndarray, speed: np.ndarray) -> None:
+    def set_inputs(
+        self, demand: np.ndarray, injection: np.ndarray, speed: np.ndarray, faults: np.ndarray
+    ) -> None:
+        """`faults` is the admittance of the short circuits at each bus."""
         self.resize_motors(self.compute_motor_power(demand))
         loads, model, count = self.loads, self.system.PQ, len(demand)
         frequency_effect = loads.frequency_factor * speed
@@ -250,5 +276,5 @@ class BusLoads:
         mvar = self.compute_static_mvar(demand) * (1 - frequency_effect) - self.state.capacitor_mvar
         model.Ppf.v[:count] = power * ~is_low
         model.Ipeq.v[:count] = current * ~is_low / self.tap
-        model.Req.v[:count] = impedance / self.tap**2
-        model.Xeq.v[:count] = mvar / self.tap**2
+        model.Req.v[:count] = impedance / self.tap**2 + faults.real
+        model.Xeq.v[:count] = mvar / self.tap**2 - faults.imag

@@ -8,6 +8,7 @@ import numpy as np
 
 from devices import BusLoads, Inverters, Machines
 from integrator import ConvergenceError, Integrator
+from network import Network
 from parameters import BASE_MVA, Parameters, Row
 from steady_state import SteadyState
 
@@ -38,6 +39,7 @@ class Simulation:
         self.bus_speeds = np.zeros(parameters.bus_count)
         self.initial_angle = state.angle
         self.is_energized = True
+        self.had_fault = False
 
         self.system = system = create_system(parameters.nominal_hz)
         for bus, voltage in enumerate(state.voltage):
@@ -57,8 +59,9 @@ class Simulation:
 
         # Every unit is connected in the power flow, an offline one at 0 MW and 0 Mvar.
         self.is_online = np.full(len(parameters.units), True)
-        self.update_speed_weights()
+        self.network = Network(system, parameters)
         self.integrator = Integrator(system)
+        self.update_speed_weights()
         self.set_setpoints([unit["output_mw"] for unit in parameters.units])
         self.integrate_step(0)
         self.reply = self.measure_outputs()
@@ -86,8 +89,12 @@ class Simulation:
         reactance = generator.xd2.v + self.system.Line.x.v[self.machines.first_transformer:]
         sources = np.zeros((count, generator.n))
         sources[self.machines.buses, range(generator.n)] = is_online / reactance
-        network = np.diag(sources.sum(axis=1))
-        for line in self.parameters.lines:
+        islands = self.network.islands
+        self.is_bus_dead = ~np.isin(islands, islands[self.machines.buses[is_online]])
+        # The power equations are singular at 0 pu, so a dead bus keeps a voltage that is not shown.
+        self.integrator.hold_buses(np.flatnonzero(self.is_bus_dead))
+        network = np.diag(sources.sum(axis=1) + self.is_bus_dead)
+        for line in self.network.closed_lines:
             ends = [line["bus1"], line["bus2"]]
             network[ends, ends] += 1 / line["x"]
             network[ends, ends[::-1]] -= 1 / line["x"]
@@ -109,15 +116,34 @@ class Simulation:
         self.update_speed_weights()
         return True
 
+    def set_network_events(self, open_lines: list[int], short_circuits: list[Row]) -> bool:
+        """Returns true if they differ from those of the last step."""
+        if (open_lines, short_circuits) == self.network.events:
+            return False
+        self.network.apply_events(open_lines, short_circuits)
+        self.machines.update_stator_variables()
+        self.loads.update_stator_variables()
+        self.update_speed_weights()
+        return True
+
     def integrate_step(self, step_s: float) -> None:
-        self.loads.set_inputs(self.demand, self.injection, self.bus_speeds)
+        network = self.network
+        self.loads.set_inputs(
+            self.demand, self.injection, self.bus_speeds, network.fault_admittance
+        )
         indexes = self.machines.indexes
-        self.machines.set_inputs(self.setpoint[indexes], self.is_online[indexes], step_s)
+        self.machines.set_inputs(
+            self.setpoint[indexes], self.is_online[indexes], network.islands, step_s
+        )
         if (indexes := self.inverters.indexes).size:
             self.inverters.set_inputs(
                 self.setpoint[indexes], self.is_online[indexes], self.bus_speeds, step_s
             )
         self.integrator.advance_time(step_s)
+        # In a pole slip, a magnitude can pass through 0.
+        is_negative = self.system.Bus.v.v < 0
+        self.system.Bus.a.v[is_negative] += np.pi
+        self.system.Bus.v.v[is_negative] *= -1
         self.bus_speeds = self.divider @ self.machines.get_speeds()
 
     def measure_outputs(self) -> Row:
@@ -129,11 +155,12 @@ class Simulation:
             terminal_mva[group.indexes] = BASE_MVA * group.compute_powers()
             unit_speeds[group.indexes] = self.bus_speeds[group.buses]
         unit_speeds[self.machines.indexes] = rotor_speeds = self.machines.get_speeds()
+        is_live = ~self.is_bus_dead
         return {
-            "voltage_pu": self.loads.get_feeder_voltages(),
-            "feeder_load_ratio": self.loads.compute_load_ratios(self.bus_speeds),
+            "voltage_pu": self.loads.get_feeder_voltages() * is_live,
+            "feeder_load_ratio": self.loads.compute_load_ratios(self.bus_speeds) * is_live,
             "angle_rad": self.system.Bus.a.v[: self.parameters.bus_count] - self.initial_angle,
-            "frequency_hz": nominal_hz * (1 + self.bus_speeds),
+            "frequency_hz": nominal_hz * (1 + self.bus_speeds) * is_live,
             "unit_mw": BASE_MVA * output * self.is_online,
             "unit_terminal_mw": terminal_mva.real * self.is_online,
             "unit_terminal_mvar": terminal_mva.imag * self.is_online,
@@ -143,7 +170,8 @@ class Simulation:
 
     def is_collapsing(self) -> bool:
         deviation = np.abs(self.reply["unit_hz"] / self.parameters.nominal_hz - 1).max()
-        return bool(deviation > 0.04 or self.reply["voltage_pu"].min() < 0.5)
+        voltage_pu = self.reply["voltage_pu"][self.reply["frequency_hz"] > 0].min()
+        return bool(deviation > 0.04 or (voltage_pu < 0.5 and not self.had_fault))
 
     def advance_time(self, step: Row) -> Row:
         """Returns the reply to a `step` request, with NumPy values."""
@@ -151,7 +179,11 @@ class Simulation:
         injection = np.array(step["injection_mw"]) / BASE_MVA
         change = np.abs(demand - self.demand).sum() + np.abs(injection - self.injection).sum()
         self.demand, self.injection = demand, injection
-        has_switched = self.set_setpoints(step["setpoint_mw"])
+        self.had_fault = bool(self.network.events[1])
+        has_switched = self.is_energized and self.set_network_events(
+            step.get("open_lines", []), step.get("short_circuits", [])
+        )
+        has_switched |= self.set_setpoints(step["setpoint_mw"])
         step_s, self.time_s = step["until_s"] - self.time_s, step["until_s"]
         if self.is_energized:
             try:

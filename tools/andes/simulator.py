@@ -20,7 +20,7 @@ def serve_requests(matches_plant: bool) -> None:
             request = json.loads(line)
             if request["type"] == "start":
                 simulation = Simulation(request, matches_plant)
-                reply = {"load_scale": simulation.load_scale}
+                reply = {"load_scale": simulation.load_scale, "supports_network_events": True}
             else:
                 outputs = simulation.advance_time(request)
                 reply = {name: value.round(9).tolist() for name, value in outputs.items()}

@@ -112,6 +112,44 @@ TEST_F(Simulator, MetersReadOptionalTerminalPower) {
   EXPECT_INPUT_ERROR(measure_unit(keys, "1,3"), "unit_terminal_mw must be an array of 14");
 }
 
+TEST_F(Simulator, SendsNetworkEventsWithTheIndexesOfTheStartRequest) {
+  settings.open_lines = {0};
+  settings.has_network_events = true;
+  use_simulator(settings,
+                write_program(fmt::format(
+                    R"(tee requests | '{}' | sed -u 's/^{{/{{"supports_network_events": true, /')",
+                    single_mass)));
+  {
+    Plant plant(grid, settings, GridTime(1h));
+    plant.schedule_event(GridTime(1h + 5ms), LineSwitching{4});
+    plant.schedule_event(GridTime(1h + 5ms),
+                         ShortCircuit{{BusId{7}, FaultPhases::line_to_line, 0.25, 0.5}, 1});
+    plant.advance_sample();
+    plant.schedule_event(plant.get_time(), LineSwitching{0, false});
+    EXPECT_INPUT_ERROR(plant.advance_sample(), "line L01 cannot close");
+  }
+  std::istringstream requests(read_file(directory / "requests"));
+  nlohmann::json start;
+  nlohmann::json before;
+  nlohmann::json after;
+  requests >> start >> before >> after;
+  EXPECT_EQ(before["open_lines"], "[]"_json);
+  EXPECT_EQ(before["short_circuits"], "[]"_json);
+  EXPECT_EQ(after["open_lines"], "[3]"_json);
+  EXPECT_EQ(
+      after["short_circuits"],
+      R"([{"bus": 7, "phases": "line_to_line", "resistance_pu": 0.25, "reactance_pu": 0.5}])"_json);
+}
+
+TEST_F(Simulator, RefusesNetworkEventsThatItDoesNotSupport) {
+  const std::string command = fmt::format(
+      "study " ZOMARA_SOURCE_DIRECTORY
+      "/tests/sim/study/scenarios/fault-and-reclosing-open-nothing.toml --simulator '{}'",
+      single_mass);
+  EXPECT_THAT(run_program(directory, command, 2),
+              HasSubstr("lacks \"supports_network_events\": true (seed 5, start)"));
+}
+
 TEST_F(Simulator, ExchangesLinesLargerThanPipeBuffer) {
   const std::string line(1'000'000, 'x');
   EXPECT_EQ(SimulatorProcess(find_simulator("cat"), 60s).exchange_line(line), line);
@@ -154,7 +192,7 @@ TEST_F(Simulator, FailureEndsStudyAndSweepWithStatus2) {
 }
 
 TEST_F(Simulator, ComparisonShowsMissingVoltageResponse) {
-  const TripComparison result = compare_trip(single_mass, grid, grid.dispatches[0], 50, UnitId{0});
+  const PlantComparison result = compare_trip(single_mass, grid, grid.dispatches[0], 50, UnitId{0});
   EXPECT_NEAR(result.difference.voltage_pu, 0.1, 0.04);
   EXPECT_NEAR(result.external_nadir_hz, 49.62, 0.02);
 }
