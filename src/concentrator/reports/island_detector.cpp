@@ -27,6 +27,9 @@ constexpr Duration min_agreement_time = 1s;
 /// Two buses of one island differ by their swing, and by the fall in one sample.
 constexpr float island_tolerance_hz = 0.1F;
 
+/// No stable swing moves a bus this far against the median one.
+constexpr double max_slip_cycles = 0.5;
+
 }  // namespace
 
 IslandDetector::IslandDetector(const Grid& grid, const SystemOptions& options)
@@ -92,6 +95,7 @@ void IslandDetector::read_reports(GridTime now, Shard& shard) {
   }
   const float median_hz = deviations_hz.empty() ? 0 : select_median<float>(deviations_hz);
   std::vector<std::pair<float, SubstationId>> low_readings;
+  int slipped_count = 0;
   for (const SubstationId substation : shard.get_substations()) {
     SubstationState& state = states_[to_index(substation)];
     if (!state.reading) {
@@ -101,10 +105,17 @@ void IslandDetector::read_reports(GridTime now, Shard& shard) {
       state.difference_time = now;
     }
     state.synchronism = advance_synchronism(now, state);
+    state.slip_cycles = state.synchronism == Synchronism::separated
+                            ? state.slip_cycles + (state.reading->deviation_hz - median_hz) *
+                                                      to_seconds(sample_period)
+                            : 0;
+    slipped_count += std::abs(state.slip_cycles) > max_slip_cycles ? 1 : 0;
     if (state.reading->deviation_hz < min_normal_deviation_hz_) {
       low_readings.emplace_back(state.reading->deviation_hz, substation);
     }
   }
+  // One substation alone may have a failed PMU.
+  is_split_ = slipped_count >= 2;
   confirm_low_readings(std::move(low_readings));
 }
 
@@ -127,6 +138,10 @@ std::shared_ptr<const wire::Message> IslandDetector::annotate_summary(
     const wire::Message& message) const {
   auto copy = std::make_shared<wire::Message>(message);
   wire::IncidentSummary& summary = *copy->mutable_incident_summary();
+  if (is_split_) {
+    summary.set_is_split(true);
+    return copy;
+  }
   for (const auto& [deviation_hz, substation] : low_readings_) {
     summary.add_separated_substations(to_index(grid_[substation].feeders.front()));
     summary.add_separated_deviations_hz(deviation_hz);
@@ -141,7 +156,7 @@ std::shared_ptr<const wire::Message> IslandDetector::annotate_summary(
 }
 
 void IslandDetector::annotate_summaries(std::span<OutgoingMessage> messages) const {
-  if (low_readings_.empty()) {
+  if (low_readings_.empty() && !is_split_) {
     return;
   }
   // The messages of one broadcast are consecutive, and must keep sharing their content.
@@ -149,7 +164,7 @@ void IslandDetector::annotate_summaries(std::span<OutgoingMessage> messages) con
   std::shared_ptr<const wire::Message> annotated;
   for (auto& [destination, message] : messages) {
     if (message->has_incident_summary() &&
-        message->incident_summary().deviation_hz() >= min_normal_deviation_hz_) {
+        (is_split_ || message->incident_summary().deviation_hz() >= min_normal_deviation_hz_)) {
       if (message != original) {
         original = message;
         annotated = annotate_summary(*message);

@@ -9,12 +9,14 @@
 
 namespace zomara {
 
-/// Keeps another island's frequency from blocking a substation's fixed stages.
+/// Tells relays when a summary may describe another island than theirs.
 ///
-/// A relay blocks its stage while its summaries report a normal frequency. Where most sensors of a
-/// substation read a low one, the summaries therefore list it with its own frequency.
-/// It is not listed if they can only be wrong together: their reading left the grid's with
-/// no switching event, which a split needs, and no other substation has the same one.
+/// A summary is marked as split while two substations have slipped against the others.
+///
+/// Before that, and for a single substation, a relay would still block its fixed stage on a summary
+/// of a normal frequency. So a substation where most sensors read a low one is listed with it. It
+/// is not listed if they can only be wrong together: their reading left the grid's with no
+/// switching event, which a split needs, and no other substation has the same one.
 class IslandDetector {
  public:
   /// `grid` must outlive the detector.
@@ -23,7 +25,7 @@ class IslandDetector {
   /// Call it at least once for each sample.
   void read_reports(GridTime now, Shard& shard);
 
-  /// Lists those substations in each summary among `messages` that reports a normal frequency.
+  /// Replaces the summaries among `messages` that need a mark or a list.
   void annotate_summaries(std::span<OutgoingMessage> messages) const;
 
  private:
@@ -43,6 +45,7 @@ class IslandDetector {
   struct SubstationState {
     std::optional<Reading> reading;
     Synchronism synchronism = Synchronism::synchronous;
+    double slip_cycles = 0;  ///< Its change of angle since it was last synchronous.
     GridTime step_time = GridTime::min();
     GridTime difference_time = GridTime::min();
   };
@@ -55,6 +58,7 @@ class IslandDetector {
   const Grid& grid_;
   double nominal_hz_;
   double min_normal_deviation_hz_;
+  bool is_split_ = false;
   IntervalTimer timer_{sample_period};
   GridTime read_time_ = GridTime::min();
   std::vector<SubstationState> states_;                       ///< By substation.

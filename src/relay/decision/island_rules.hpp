@@ -7,6 +7,20 @@
 
 namespace zomara {
 
+/// Concentrators size a loss for one synchronous grid. Once one of them reports a split, their
+/// summaries say nothing of the relay's island for the rest of that incident, and it decides alone.
+class SplitSupervision {
+ public:
+  /// Returns false if the relay must act as if it had not received `summary`.
+  bool accept_summary(GridTime now, const wire::IncidentSummary& summary) {
+    split_time_ = summary.is_split() ? now : split_time_;
+    return now - split_time_ > ShedSchedule::incident_count * sample_period;
+  }
+
+ private:
+  GridTime split_time_ = distant_past;
+};
+
 /// The lowest frequency, less nominal, that `summary` reports for the island of the substation
 /// whose first feeder is `first_feeder`.
 double get_island_deviation_hz(const wire::IncidentSummary& summary, FeederId first_feeder);

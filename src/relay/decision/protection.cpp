@@ -426,6 +426,7 @@ struct Protection::Implementation {
   BackupTrip backup;
   FixedStageElement fixed_stage;
   StageBlocking stage_blocking;
+  SplitSupervision split_supervision;
   RocofScheme rocof;
   StandaloneScheme standalone;
   std::optional<LocalDecision> local;  ///< It replaces `standalone` with `measured_decision`.
@@ -531,6 +532,9 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
 void Protection::handle_summary(Now now, std::uint32_t concentrator,
                                 const wire::IncidentSummary& summary, ProtectionOutput& output) {
   Implementation& state = *implementation_;
+  if (!state.split_supervision.accept_summary(now.grid, summary)) {
+    return;
+  }
   const wire::ShedRound& round = summary.round();
   const bool is_valid = round.onset_ns() >= 0 &&
                         to_grid_time(round.onset_ns()) <= now.grid + sample_period &&

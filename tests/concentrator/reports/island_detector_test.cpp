@@ -1,6 +1,7 @@
 #include "concentrator/reports/island_detector.hpp"
 
 #include <gtest/gtest.h>
+#include <boost/range/join.hpp>
 
 #include "common/input/grid_files.hpp"
 
@@ -60,6 +61,8 @@ class IslandDetectorTest : public testing::Test {
   const Grid grid = load_grid();
   const std::vector<FeederId> first = grid.substations[0].feeders;
   const std::vector<FeederId> second = grid.substations[20].feeders;
+  const std::vector<FeederId> both =
+      boost::copy_range<std::vector<FeederId>>(boost::join(first, second));
   Shard shard{grid, 0, 2};
   IslandDetector detector{grid, {}};
   GridTime now{1000s};
@@ -74,8 +77,6 @@ TEST_F(IslandDetectorTest, SubstationThatSplitsOffIsListedWithItsOwnFrequency) {
 }
 
 TEST_F(IslandDetectorTest, SubstationsThatFallTogetherNeedNoStep) {
-  std::vector<FeederId> both = first;
-  both.insert(both.end(), second.begin(), second.end());
   run_for(2s, both, 0.5);
   EXPECT_NEAR(get_listed_deviation_hz(first), -1, 0.01);
   EXPECT_NEAR(get_listed_deviation_hz(second), -1, 0.01);
@@ -85,6 +86,29 @@ TEST_F(IslandDetectorTest, ListThatDoesNotFitLowersTheFrequencyOfTheWholeSummary
   add_phase_jump(first);
   run_for(1s, first, 1);
   EXPECT_NEAR(annotate_summary(max_message_size - 12).deviation_hz(), -1, 0.01);
+}
+
+TEST_F(IslandDetectorTest, SplitLastsFromHalfACycleOfSlipUntilTheFrequenciesAgree) {
+  add_phase_jump(both);
+  run_for(900ms, both, -1);
+  EXPECT_FALSE(annotate_summary().is_split());
+  run_for(200ms, both, -1);
+  EXPECT_TRUE(annotate_summary().is_split());
+  run_for(1100ms, both, 1);
+  EXPECT_TRUE(annotate_summary().is_split());
+  run_for(1100ms, {}, 0);
+  EXPECT_FALSE(annotate_summary().is_split());
+}
+
+TEST_F(IslandDetectorTest, SustainedSwingIsNoSplit) {
+  add_phase_jump(both);
+  run_for(300ms, both, 2);
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    for (const double fall_hz_per_s : {-2, 2}) {
+      run_for(600ms, both, fall_hz_per_s);
+      ASSERT_FALSE(annotate_summary().is_split());
+    }
+  }
 }
 
 TEST_F(IslandDetectorTest, OneSensorStaysBlockedAfterAStep) {
