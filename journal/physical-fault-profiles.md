@@ -21,7 +21,7 @@ The decision of `c057425d`, with `unit_meters` and `backup_trip` off, from seed 
 |---|---|---|---|---|---|---|
 | `short_circuits` | 200 | 8 | 45 | 3 (0) | 24 | Never, never |
 | `splits` | 100 | 10 | 67 | 25 (12) | 5 | Never, never |
-| `substations` | 120 | 0 | 1 | 0 | 0 | 239 ms, 2,031 ms |
+| `substations` | 120 | Not run | 1 | 0 | 0 | 239 ms, 2,031 ms |
 
 | `short_circuits`, broken of those not excluded | Connected | A tenth cut off | No network |
 |---|---|---|---|
@@ -37,13 +37,13 @@ although such failures were known. It is now half. Its main finding is still the
 
 | Share | Work |
 |---|---|
-| 35% | Training response models: the vector solver 24%, fitting and drawing 9%, the scalar solver 2% |
+| 33% | Training response models: the vector solver 24%, fitting and drawing 9% |
 | 15% | The three concentrators |
 | 14% | The 460 relays, and 3% more in traces that they share with concentrators |
 | 11% | The C library, mostly `malloc` and `free` |
 | 5% | The study's drivers; the lookup of random streams is 0.6% |
 | 4% | libsodium |
 | 2% | The coordinators |
-| 1% | The plant's sensors and loads |
+| 3% | The plant and the scalar solver |
 
 A sweep's cache of models matches only equal inputs, and measured loads differ in every scenario. Training is therefore the first thing to save.

@@ -30,7 +30,7 @@ and seed 1's. Every other file states the value that it had, so its plant is the
 |---|---|
 | One warm-up for every file | Rejected: it gives three quarters of the files other noise, which amounts to new seeds |
 | The old shared sequence until time 0 | Rejected: a protocol change would still move the first model's inputs, and could arm the relays too late |
-| Models built in the warm-up take their least latency, 1.2 s | 28 files were armed after their `warm_up_s`, and 4 broke |
+| Models built in the warm-up take their least latency, 1.2 s | 29 files were armed after their `warm_up_s`, and 4 broke |
 | They take no time (chosen) | None was late, and 3 broke |
 
 A wrong guess: that the least latency could never arm the relays later than a random one had.
