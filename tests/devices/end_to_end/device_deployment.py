@@ -56,7 +56,8 @@ class DeviceDeployment(contextlib.ExitStack):
         self.directory = directory
         self.grid = SimulatedGrid(options)
         groups = self.grid.substations.values()
-        self.pmus = [PmuServer(self.grid, index, feeders) for index, feeders in enumerate(groups)]
+        self.pmus = [PmuServer(self.grid, index, feeders, has_unit_channels=True)
+                     for index, feeders in enumerate(groups)]
         self.breaker_servers = [BreakerServer(self.grid, feeders) for feeders in groups]
         self.has_counters = False
         self.trip_times_s = {}

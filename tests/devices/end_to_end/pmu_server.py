@@ -33,12 +33,12 @@ def encode_name(name):
 class PmuServer:
     """Consecutive values of `index` vary the rate, the transport and the number formats."""
 
-    def __init__(self, grid, index, feeders):
+    def __init__(self, grid, index, feeders, has_unit_channels=False):
         self.grid = grid
         self.feeders = feeders
         substation = list(grid.substations)[index]
         self.units = [unit for unit, row in enumerate(grid.units)
-                      if row["substation"] == substation]
+                      if has_unit_channels and row["substation"] == substation]
         self.shows_units_offline = multiprocessing.RawValue("b", False)
         self.stream_id = index + 1
         self.rate = grid.options.frame_rates[index % len(grid.options.frame_rates)]
@@ -73,17 +73,17 @@ class PmuServer:
         unit_names = [self.grid.units[unit]["unit"] for unit in self.units]
         names += [f"I1 {name}" for name in unit_names]
         analog_names = [f"{prefix} {name}" for name in unit_names for prefix in "PQ"]
-        input_names = ["SPARE"] + [f"52A {name}" for name in unit_names]
+        input_names = ["SPARE"] + [f"52A {name}" for name in unit_names] if unit_names else []
         body = struct.pack(">IH", TIME_BASE, 1) + encode_name("PMU")
         body += struct.pack(">5H", self.stream_id, 14 * self.is_float + self.is_polar,
-                            len(names), len(analog_names), 1)
+                            len(names), len(analog_names), bool(input_names))
         body += b"".join(map(encode_name, names + analog_names + input_names))
-        body += encode_name("") * (16 - len(input_names))
+        body += encode_name("") * (-len(input_names) % 16)
         body += struct.pack(">I", round(VOLTS_PER_COUNT * 1e5))
         body += struct.pack(">I", 1 << 24 | round(AMPERES_PER_COUNT * 1e5)) * len(self.feeders)
         body += struct.pack(">I", 1 << 24 | round(UNIT_AMPERES_PER_COUNT * 1e5)) * len(self.units)
         body += struct.pack(">I", 1) * len(analog_names)
-        body += struct.pack(">HH", 0, (1 << len(input_names)) - 1)
+        body += struct.pack(">HH", 0, (1 << len(input_names)) - 1) if input_names else b""
         body += struct.pack(">3H", self.grid.options.nominal_hz == 50, 0, self.rate)
         return self.encode_frame(CONFIGURATION_2, time.time_ns(), body)
 
@@ -125,7 +125,7 @@ class PmuServer:
                 body += (struct.pack(">f", count) if self.is_float
                          else struct.pack(">h", round(count)))
             status_bits |= (is_online and not self.shows_units_offline.value) << index + 1
-        body += struct.pack(">H", status_bits)
+        body += struct.pack(">H", status_bits) if self.units else b""
         return self.encode_frame(DATA, time_ns, body)
 
     def handle_command(self, frame, send_frame):
