@@ -36,7 +36,7 @@ It found these faults in the previous logic, all now fixed:
 | A named restore just as an outage ends | A delayed sample dated the end of the gap too early | Samples before the poll's request are unknown |
 | The leader's confirmation follows a saved closing | The saved count was lowered, and stayed unsaved until the next movement | It never falls |
 | A crash before a pulse is saved, and another command replaces the one that began it | The coil stayed on | The successor resets both coils |
-| An empty disk, an unread cycle, and a failover before the inherited baseline is saved | The opening was never counted | The count is unsaved until the counter is applied |
+| An empty disk, an unread cycle, and a failover before the inherited baseline is saved | The opening was never counted | An unknown count is unsaved until that baseline is. Waiting only while the counter was ahead left 7 histories |
 
 Eight faults that are planted around the shipped code are each found with two disturbances.
 

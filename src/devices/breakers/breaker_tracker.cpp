@@ -233,6 +233,7 @@ CounterRecord BreakerTracker::get_record() const {
 
 void BreakerTracker::mark_saved(const CounterRecord& record) {
   evidence_.movements.apply_event(MovementLedger::CountSaved{record.movement_count});
+  counter_.mark_saved(record);
 }
 
 BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) const {
@@ -249,7 +250,7 @@ BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) con
   BreakerStatus status = evidence_.movements.get_status(sample_time, now);
   status.is_known = status.is_known && is_reading_current && !has_uncounted_opening;
   // A successor that took this count as saved would not ask the leader for the counter's baseline.
-  status.is_saved = status.is_saved && !(has_uncounted_opening && counter_.has_polling_gap());
+  status.is_saved = status.is_saved && (status.is_known || !counter_.has_unsaved_inheritance());
   return status;
 }
 

@@ -35,6 +35,7 @@ void CounterFollower::set_counter_id(std::uint32_t counter_id) {
 void CounterFollower::inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline) {
   if (!baseline_ && counter_id != 0 && counter_id == counter_id_) {
     baseline_ = baseline;
+    has_unsaved_inheritance_ = true;
   }
 }
 

@@ -26,6 +26,9 @@ class CounterFollower {
   void set_counter_id(std::uint32_t counter_id);
   /// Takes another gateway's `baseline` of the register `counter_id`, if this one has none.
   void inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline);
+  /// Whether that baseline is not yet on the disk.
+  bool has_unsaved_inheritance() const { return has_unsaved_inheritance_; }
+  void mark_saved(const CounterRecord& record) { has_unsaved_inheritance_ &= !record.baseline; }
 
   /// `evidence` has the position of `poll`, and the previous poll as its newest.
   Result apply_poll(const Poll& poll, const BreakerEvidence& evidence);
@@ -60,6 +63,7 @@ class CounterFollower {
   std::uint32_t counter_id_;
   std::optional<CounterBaseline> baseline_;
   std::optional<CounterBaseline> previous_baseline_;
+  bool has_unsaved_inheritance_ = false;
   GridTime baseline_time_;
   std::uint32_t baseline_interruption_count_ = 0;
   Continuity continuity_ = Continuity::continuous;

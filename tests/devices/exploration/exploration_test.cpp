@@ -130,6 +130,8 @@ TEST(DeviceHistory, KeepsTheInvariantsThroughThreeDisturbances) {
   using History = std::vector<std::pair<Disturbance, Duration>>;
   for (const auto& [has_counter, history] : std::vector<std::pair<bool, History>>{
            {false, {{device_outage, 20ms}, {stream_outage, 600ms}, {crew_closes_and_opens, 1s}}},
+           {true,
+            {{reboot_with_empty_disk, 800ms}, {crew_closes_and_opens, 1400ms}, {failover, 1520ms}}},
            {true, {{crew_opens, -40ms}, {slow_read, -40ms}, {failover, 40ms}}},
            {true, {{reboot_with_empty_disk, 80ms}, {crew_closes, 400ms}, {failover, 800ms}}}}) {
     SwitchingModel model({has_counter, true, Supervision::interlock});
