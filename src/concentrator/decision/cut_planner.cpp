@@ -36,6 +36,16 @@ constexpr double max_wait_share = 0.85;
 
 constexpr int evaluation_period_count = count_samples(100ms);
 
+/// How much more than its tabled load a cut of `cut_mw` may remove.
+double sum_error_mw(std::span<const LedgerEntry> entries, double cut_mw) {
+  double error_mw = 0;
+  for (const LedgerEntry& entry : entries) {
+    error_mw += cut_mw > 0 ? entry.error_mw : 0;
+    cut_mw -= entry.load_mw;
+  }
+  return error_mw;
+}
+
 wire::IncidentSummary make_summary(const CutSelection& selection) {
   wire::IncidentSummary summary;
   summary.mutable_round()->set_rank(selection.rank);
@@ -89,7 +99,10 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                                        std::span<const LedgerEntry> entries) const {
   const SampleIndex age = estimator.get_newest_index() - incident_.last_index;
   const double deficit_mw = incident_.released_mw;
-  CutRequest request{.order_limit_mw = add_tolerance(incident_.net.mean_mw + incident_.held_mw)};
+  CutRequest request{.order_limit_mw =
+                         incident_.phase == Phase::steady
+                             ? 0
+                             : add_tolerance(incident_.net.mean_mw + incident_.held_mw)};
   if (incident_.phase != Phase::shedding || deficit_mw < estimator.get_resolution_mw() ||
       age > ShedSchedule::incident_count - schedule_.get_settling_count()) {
     return request;
@@ -112,7 +125,8 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
     request.limit_mw = std::min(request.limit_mw, request.target_mw);
     request.reach_mw = deficit_mw;
   }
-  request.limit_mw -= std::min(progress.error_mw, add_tolerance(deficit_mw) - deficit_mw);
+  request.limit_mw -=
+      std::min(sum_error_mw(entries, deficit_mw), add_tolerance(deficit_mw) - deficit_mw);
   if (progress.expected_mw > 0 &&
       request.target_mw - progress.expected_mw < min_shortfall_share * deficit_mw) {
     request.target_mw = 0;

@@ -168,17 +168,23 @@ void FleetMonitor::send_facts(GridTime now, Outbox& outbox) {
   }
 }
 
-/// A substation has two concentrators, so every one is in view while at most one is not heard. A
-/// concentrator that has followed the grid for less than its peers may have missed a loss.
+/// A substation has two concentrators, so every one is in view while at most one is not heard.
+bool FleetMonitor::has_whole_view(GridTime now) const {
+  const auto is_absent = [now](const Peer& peer) { return now - peer.update_time > peer_timeout; };
+  return now - frame_time_ <= peer_timeout && std::ranges::count_if(peers_, is_absent) <= 1;
+}
+
+/// A concentrator that has followed the grid for less than a peer may have missed a loss, so it
+/// only passes on that peer's rounds.
 bool FleetMonitor::can_decide(GridTime now) const {
   const GridTime own_start = peers_[index_].history_start;
-  const auto is_absent = [now](const Peer& peer) { return now - peer.update_time > peer_timeout; };
   const auto knows_more = [&](const Peer& peer) {
-    return !is_absent(peer) && peer.history_start < own_start - min_history_time &&
+    return now - peer.update_time <= peer_timeout &&
+           peer.history_start < own_start - min_history_time &&
            now - own_start < ShedSchedule::incident_count * sample_period;
   };
-  return now - frame_time_ <= peer_timeout && now - own_start >= min_history_time &&
-         std::ranges::count_if(peers_, is_absent) <= 1 && std::ranges::none_of(peers_, knows_more);
+  return has_whole_view(now) && now - own_start >= min_history_time &&
+         std::ranges::none_of(peers_, knows_more);
 }
 
 void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
@@ -260,8 +266,10 @@ void FleetMonitor::handle_timer(GridTime now, Outbox& outbox) {
   const bool has_round = now < to_grid_time(summary_.round().expiry_ns());
   if (has_round ? summary_age >= repeat_period
                 : summary_age >= ShedSchedule::summary_period && estimator_.has_samples() &&
-                      can_decide(now) &&
+                      has_whole_view(now) &&
                       (planner_.is_disturbed(estimator_) ||
+                       now - to_grid_time(summary_.round().issued_ns()) <
+                           ShedSchedule::incident_count * sample_period ||
                        now - low_reading_time_ < signature_length * sample_period)) {
     send_summary(now, outbox);
   }

@@ -44,6 +44,7 @@ class FleetMonitor {
   void add_reading(GridTime now, std::uint32_t sender, const wire::SubstationReading& reading);
   void send_facts(GridTime now, Outbox& outbox);
   void send_update(GridTime now, wire::FactUpdate update, Outbox& outbox) const;
+  bool has_whole_view(GridTime now) const;
   bool can_decide(GridTime now) const;
   void advance_decision(GridTime now, Outbox& outbox);
   bool adopt_round(GridTime now, const wire::IncidentSummary& summary);
