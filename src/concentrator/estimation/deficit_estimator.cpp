@@ -53,6 +53,9 @@ constexpr double cleared_share = 0.5;
 /// The unmetered generation is at most this many standard deviations above its estimate.
 constexpr double supply_sigmas = 3;
 
+/// The level shows a source less the line losses that it causes, which leave at least this share.
+constexpr double min_delivered_share = 0.7;
+
 }  // namespace
 
 DeficitEstimator::DeficitEstimator(const Grid& grid, const SystemOptions& options)
@@ -112,7 +115,8 @@ void DeficitEstimator::fit_steps() {
     if (!step.is_final) {
       step.size = result_.fit.sum_jumps(jump, jump + 1);
       const PowerEstimate& level = result_.fit.earlier_levels[jump];
-      step.supply_mw = supply_sigmas * level.sigma_mw - level.mean_mw;
+      step.supply_mw = supply_sigmas * level.sigma_mw -
+                       level.mean_mw / (level.mean_mw < 0 ? min_delivered_share : 1);
     }
   }
 }
