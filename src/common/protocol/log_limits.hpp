@@ -10,7 +10,7 @@ namespace zomara {
 
 // The largest serialized `wire::LogRecord` and `wire::LogKey`.
 inline constexpr std::size_t max_log_record_size = 112;
-inline constexpr std::size_t max_log_key_size = 22;
+inline constexpr std::size_t max_log_key_size = 24;
 
 // A message spends 3 bytes on its own tag and length, and 2 on those of each item.
 inline constexpr std::size_t max_records_per_append =
@@ -24,6 +24,10 @@ constexpr std::uint32_t count_operations(const BreakerState& state, BreakerOpera
   const bool is_closing_due =
       operation == BreakerOperation::close && state.is_open && state.operation_count > 0;
   return state.operation_count - (is_closing_due ? 1 : 0);
+}
+
+inline bool has_operation_time(const wire::LogRecord& record) {
+  return record.has_opened_ns() || record.closing().has_closed_ns();
 }
 
 /// A younger entry is never trimmed: a client may still repeat its request id, and restore's

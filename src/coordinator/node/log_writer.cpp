@@ -174,6 +174,7 @@ void LogWriter::send_acknowledgements(Outbox& outbox) {
       // A trimmed entry takes no further record.
       const LogEntry* entry = get_log().find_entry(FeederId{feeder}, operation_count);
       key.set_has_command(entry == nullptr || entry->record.has_command_ns());
+      key.set_lacks_time(entry != nullptr && !has_operation_time(entry->record));
     }
   }
   acknowledgements_.clear();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/protocol/log_limits.hpp"
+
 namespace zomara {
 namespace {
 
@@ -122,9 +124,11 @@ void BreakerLog::handle_acknowledgement(MonotonicTime now, const wire::LogKey& k
   }
   const bool is_on_disk = item->second.stage == Stage::synced;
   // A neighbour's record lacks the details, so it does not replace the relay's own. Nor does a
-  // record without a command replace that of a backup trip.
-  const bool adds_details =
-      feeder_ == reporter_ || (item->second.record.has_command_ns() && !key.has_command());
+  // record without a command replace that of a backup trip, or one without a time replace one with
+  // it.
+  const bool adds_details = feeder_ == reporter_ ||
+                            (item->second.record.has_command_ns() && !key.has_command()) ||
+                            (has_operation_time(item->second.record) && key.lacks_time());
   if (adds_details && !(is_on_disk && key.reporter() == to_index(reporter_))) {
     return;
   }

@@ -107,6 +107,21 @@ TEST_F(ClosingLogTest, NeighbourLogsTheTimeForADeadRelay) {
   EXPECT_EQ(record.closing().closed_ns(), to_nanoseconds(closed_time));
 }
 
+TEST_F(ClosingLogTest, NeighbourStillSendsItsTimeAfterARecordWithoutOneIsCommitted) {
+  log_opening(0);
+  close_breaker(0);
+  wire::Message message;
+  wire::LogKey& key = *message.mutable_log_acknowledgement()->add_keys();
+  key.set_feeder(first_feeder);
+  key.set_operation_count(1);
+  key.set_reporter(first_feeder);
+  key.set_is_closing(true);
+  key.set_lacks_time(true);
+  deliver_message(message);
+  run_for(120ms);
+  EXPECT_TRUE(list_closings().at(0).closing().has_closed_ns());
+}
+
 TEST_F(ClosingLogTest, OmitsTheTimeAfterTheBreakerWasUnread) {
   log_opening();
   unknown_breakers = 1U << own_index;

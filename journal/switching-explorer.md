@@ -1,0 +1,38 @@
+# Exploring the coordinators' switching
+
+**Problem.** Each switching bug so far needed two or three events within a few hundred milliseconds, and was found by chance or by reading.
+
+| Option | Result |
+|---|---|
+| A model of the protocol, searched breadth-first | Rejected on paper: it says nothing about the code |
+| The switching functions in a small world with hashed states | Rejected on paper: it omits the election, the store, the log writer and the relay, and times keep states from merging |
+| Two real `Coordinator`s and three real `Relay`s, run again from the start for each schedule | Chosen. A run takes about 4 ms |
+
+A schedule is a restore or a manual shed, and then every sequence of N of 22 events, each at one of five times that cover the phases of two
+steps. That is 220 schedules for N = 1, 14,520 for 2 and 745,360 for 3. It is exhaustive within those bounds, not over all timings. The concentrator
+only forwards, and the breakers ignore a command while they move. Stuck breakers, field checks and frequency are left to the unit tests.
+
+## What it found
+
+- **A lost time.** With reports lost and a relay's disk lost, the relay's record without a time was committed first. Its acknowledgement
+  made the neighbours discard their timed records. Openings had the same fault. An acknowledgement now says whether the entry lacks its time.
+- **A fault of the test.** It ended a run while a leader held its lease but had stopped writing. It now waits for a later table.
+
+## Planted faults
+
+Four faults at the code's boundaries are part of the test. These twelve were edited into the source, one at a time.
+
+| Edit | Found by | As |
+|---|---|---|
+| A tag ignores orders in flight | The default run | `tagged_feeder_closed` |
+| A tag excludes nothing | The default run | `tagged_feeder_closed` |
+| A relay ignores an order's expiry | The default run | `wrong_log_entry` |
+| The log does not merge records | The default run | `not_logged_once` |
+| A refusal does not wait for its orders | N = 2 | `refused_restore_closed` |
+| An ended program keeps its orders | N = 2 | `aborted_restore_closed` |
+| A relay takes an opening's acknowledgement for a closing's | N = 2 | `details_lost` |
+| The coordinator does not exclude an external opening | Not with N = 2 | The relay refuses it too |
+| A relay ignores an order's operation count | Not with N = 2 | The breaker checks it too |
+| A rollback does not stop a restore | Not with N = 2 | Tags are entered again before it could continue |
+| An expired order needs no reading | Not with N = 2 | Not traced |
+| A shed does not count an unread breaker | Not with N = 2 | Not traced |

@@ -1,0 +1,119 @@
+// Runs every schedule of a first command and up to a number of further events, each at one of a few
+// times. ZOMARA_EXPLORATION_DEPTH sets that number for a manual run; see docs/verification.md.
+
+#include <cstdlib>
+#include <functional>
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "coordinator/exploration/history.hpp"
+
+namespace zomara::exploration {
+namespace {
+
+using Times = std::vector<Duration>;
+
+/// Before the first step; while its order is in transit or its breaker moves; before the report of
+/// that; between the steps; and during the second step.
+const Times phase_times = {0ms, 140ms, 260ms, 700ms, 1340ms};
+
+std::string format_schedule(const Schedule& schedule) {
+  std::string text;
+  for (const auto& [time, event] : schedule) {
+    text += fmt::format(" {} at {} ms;", event_names[to_index(event)], time / 1ms);
+  }
+  return text;
+}
+
+/// Calls `visit` with each extension of `schedule` by `event_count` events, until it returns false.
+// NOLINTNEXTLINE(misc-no-recursion): the depth is `event_count`.
+bool extend_schedule(Schedule& schedule, std::size_t event_count, const Times& times,
+                     const std::function<bool(const Schedule&)>& visit) {
+  if (event_count == 0) {
+    return visit(schedule);
+  }
+  bool should_continue = true;
+  for (const Duration time : times) {
+    for (std::size_t index = 0;
+         index < event_names.size() && time >= schedule.back().time && should_continue; ++index) {
+      schedule.push_back({time, static_cast<Event>(index)});
+      should_continue = extend_schedule(schedule, event_count - 1, times, visit);
+      schedule.pop_back();
+    }
+  }
+  return should_continue;
+}
+
+/// Returns the first violations, each with its schedule.
+std::vector<std::string> explore_schedules(Schedule prefix, std::size_t event_count,
+                                           const Times& times,
+                                           PlantedFault fault = PlantedFault::none) {
+  const std::size_t max_violation_count = fault == PlantedFault::none ? 3 : 1;
+  std::vector<std::string> violations;
+  extend_schedule(prefix, event_count, times, [&](const Schedule& schedule) {
+    if (const std::string violation = find_violation(run_schedule(schedule, fault));
+        !violation.empty()) {
+      violations.push_back(violation + " after" + format_schedule(schedule));
+    }
+    return violations.size() < max_violation_count;
+  });
+  return violations;
+}
+
+TEST(SwitchingExploration, UndisturbedRestoreReachesEachPhase) {
+  const History history = run_schedule({{0s, Event::restore_all}}, PlantedFault::none);
+  EXPECT_EQ(find_violation(history), "");
+  ASSERT_EQ(history.operations.size(), 4);
+  const GridTime start_time = history.commands.at(0).command.issue_time.value();
+  EXPECT_THAT((history.operations[2].time - start_time) / 1ms,
+              testing::AllOf(testing::Gt(phase_times[1] / 1ms), testing::Le(phase_times[2] / 1ms)));
+  EXPECT_THAT(
+      (history.operations[3].time - start_time) / 1ms,
+      testing::AllOf(testing::Gt(phase_times[4] / 1ms), testing::Le(phase_times[4] / 1ms + 100)));
+}
+
+/// The parameter is the first event after the first command, so that the work is spread over tests.
+struct Schedules : testing::TestWithParam<std::size_t> {
+  static void explore(Event first_command, std::size_t depth, const Times& times) {
+    for (const Duration time : times) {
+      const Schedule prefix = {{0s, first_command}, {time, static_cast<Event>(GetParam())}};
+      EXPECT_THAT(explore_schedules(prefix, depth - 1, times), testing::IsEmpty());
+    }
+  }
+};
+
+TEST_P(Schedules, KeepEveryPromise) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the test has one thread.
+  const char* depth = std::getenv("ZOMARA_EXPLORATION_DEPTH");
+  for (const Event first_command : {Event::restore_all, Event::shed_one_feeder}) {
+    explore(first_command, depth == nullptr ? 1 : std::stoul(depth), phase_times);
+  }
+  explore(Event::restore_all, 2, {phase_times[0], phase_times[1]});
+}
+
+INSTANTIATE_TEST_SUITE_P(SwitchingExploration, Schedules,
+                         testing::Range<std::size_t>(0, event_names.size()),
+                         [](const auto& test) { return std::string(event_names[test.param]); });
+
+/// Returns the first violation among the schedules that start with `prefix` and have one more
+/// event.
+std::string find_planted_fault(PlantedFault fault, const Schedule& prefix) {
+  const std::vector<std::string> violations = explore_schedules(prefix, 1, phase_times, fault);
+  return violations.empty() ? "" : violations.front();
+}
+
+TEST(SwitchingExploration, FindsEachPlantedFault) {
+  using testing::StartsWith;
+  const ScheduledEvent restore{0s, Event::restore_all};
+  EXPECT_THAT(find_planted_fault(PlantedFault::orders_never_expire, {restore, {0s, Event::orders_are_expired}}),
+              StartsWith("aborted_restore_closed"));
+  EXPECT_THAT(find_planted_fault(PlantedFault::rollback_has_no_mark, {restore, {260ms, Event::tag_0}}),
+              StartsWith("tag_lost"));
+  EXPECT_THAT(find_planted_fault(PlantedFault::retry_has_new_request_id, {{0s, Event::shed_one_feeder}}),
+              StartsWith("refused_restore_closed"));
+  EXPECT_THAT(find_planted_fault(PlantedFault::records_are_acknowledged_early, {restore}), StartsWith("details_lost"));
+}
+
+}  // namespace
+}  // namespace zomara::exploration

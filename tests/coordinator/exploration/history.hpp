@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/exploration/substation.hpp"
+#include "coordinator/node/command.hpp"
+#include "coordinator/state/event_log.hpp"
+
+namespace zomara::exploration {
+
+/// A restore closes feeder 1 first, and feeder 0 about a second later.
+enum class Event : std::uint8_t {
+  restore_all,
+  restore_1_by_name,
+  shed_one_feeder,
+  abort,
+  tag_0,
+  tag_1,
+  crew_closes_1,
+  crew_closes_and_opens_0,
+  crew_closes_and_opens_1,
+  line_fault_on_1,
+  relay_1_restarts,
+  relay_1_loses_disk,
+  leader_restarts,
+  leader_pauses,
+  leader_loses_store,  ///< Its writes arrive after its successor's.
+  store_rolls_back,
+  orders_are_late,     ///< Within their lifetime.
+  orders_are_expired,  ///< Later than that.
+  orders_are_lost,     ///< For longer than a request waits.
+  reports_are_late,
+  reports_are_lost,
+  messages_repeat,  ///< Every one so far, in both directions.
+};
+
+/// Indexed by `Event`.
+inline constexpr std::array<std::string_view, 22> event_names = {"restore_all",
+                                                                 "restore_1_by_name",
+                                                                 "shed_one_feeder",
+                                                                 "abort",
+                                                                 "tag_0",
+                                                                 "tag_1",
+                                                                 "crew_closes_1",
+                                                                 "crew_closes_and_opens_0",
+                                                                 "crew_closes_and_opens_1",
+                                                                 "line_fault_on_1",
+                                                                 "relay_1_restarts",
+                                                                 "relay_1_loses_disk",
+                                                                 "leader_restarts",
+                                                                 "leader_pauses",
+                                                                 "leader_loses_store",
+                                                                 "store_rolls_back",
+                                                                 "orders_are_late",
+                                                                 "orders_are_expired",
+                                                                 "orders_are_lost",
+                                                                 "reports_are_late",
+                                                                 "reports_are_lost",
+                                                                 "messages_repeat"};
+
+struct ScheduledEvent {
+  Duration time{};
+  Event event{};
+};
+
+/// In order of time.
+using Schedule = std::vector<ScheduledEvent>;
+
+/// A defect that the test adds at a boundary of the shipped code.
+enum class PlantedFault : std::uint8_t {
+  none,
+  orders_never_expire,
+  rollback_has_no_mark,
+  retry_has_new_request_id,
+  records_are_acknowledged_early,
+};
+
+/// An operator's command, which its client repeats until it has an answer.
+struct ClientCommand {
+  Event event{};
+  OperatorCommand command;
+  std::optional<stored::AuditEntry> answer;
+  GridTime answer_time;
+  GridTime next_attempt_time;
+
+  bool is_accepted() const { return answer && answer->is_accepted(); }
+};
+
+/// What happened in one run.
+struct History {
+  Schedule schedule;
+  std::vector<Operation> operations;
+  std::vector<ClientCommand> commands;
+  bool has_settled = false;  ///< Every command has an answer, and the logs are complete.
+  std::vector<LogEntry> openings;
+  std::vector<LogEntry> closings;
+  std::vector<std::uint32_t> tagged_feeders;
+
+  bool has_event(Event event) const {
+    return std::ranges::count(schedule, event, &ScheduledEvent::event) > 0;
+  }
+};
+
+/// Runs `schedule` on two real coordinators and three real relays, until they have settled.
+History run_schedule(const Schedule& schedule, PlantedFault fault);
+
+/// Returns the first broken promise, starting with its name, or an empty string.
+std::string find_violation(const History& history);
+
+}  // namespace zomara::exploration

@@ -1,0 +1,356 @@
+#include <map>
+
+#include <fmt/core.h>
+
+#include "coordinator/exploration/history.hpp"
+#include "coordinator/node/test_cluster.hpp"
+#include "coordinator/switching/switching.hpp"
+#include "relay/log/breaker_log.hpp"
+
+namespace zomara::exploration {
+namespace {
+
+/// Longer than an election, an order's attempt and a relay's report timeout.
+constexpr Duration fault_duration = 2s;
+constexpr Duration restart_delay = 1s;
+constexpr Duration retry_interval = 500ms;
+/// The backup then holds the first program with its first step.
+constexpr Duration backup_time = 140ms;
+/// Longer than a program's idle timeout after the longest fault.
+constexpr Duration settling_timeout = 100s;
+
+Grid make_grid() {
+  Grid grid = make_small_grid();
+  grid.buses.resize(1);
+  grid.substations.resize(1);
+  grid.substations[0].feeders.resize(feeder_count);
+  grid.feeders.resize(feeder_count);
+  for (Feeder& feeder : grid.feeders) {
+    feeder.peak_mw = feeder_load_mw;
+  }
+  grid.dispatches[0].output_mw = {2, 1, 1, 1, 1};
+  return grid;
+}
+
+/// One direction of the network between the substation and the coordinators.
+class Link {
+ public:
+  /// Until `end_time`, messages take `delay`, or are lost without one.
+  void impair(std::optional<Duration> delay, GridTime end_time) {
+    delay_ = delay;
+    end_time_ = end_time;
+  }
+
+  void send_message(GridTime now, wire::Message message) {
+    const auto& shared = sent_.emplace_back(std::make_shared<wire::Message>(std::move(message)));
+    if (now >= end_time_ || delay_) {
+      in_transit_.emplace(now < end_time_ ? now + *delay_ : now, shared);
+    }
+  }
+
+  void repeat_messages(GridTime now) {
+    for (const auto& message : sent_) {
+      in_transit_.emplace(now, message);
+    }
+  }
+
+  std::shared_ptr<const wire::Message> receive_message(GridTime now) {
+    return in_transit_.empty() || in_transit_.begin()->first > now
+               ? nullptr
+               : in_transit_.extract(in_transit_.begin()).mapped();
+  }
+
+ private:
+  std::optional<Duration> delay_;
+  GridTime end_time_;
+  std::vector<std::shared_ptr<const wire::Message>> sent_;
+  std::multimap<GridTime, std::shared_ptr<const wire::Message>> in_transit_;
+};
+
+class Run : TestCluster {
+ public:
+  explicit Run(PlantedFault fault)
+      : TestCluster(make_grid(), {.scheme = Scheme::fixed_stages}),
+        fault_(fault),
+        substation_(options, now) {
+    nodes.resize(2);
+    step = sample_period;
+    relays_steady_since = now.grid - 50s;
+    for (MockFeeder& feeder : feeders) {
+      feeder.is_read = feeder.is_reporting = false;
+    }
+    observe_message = [this](std::size_t, const wire::Message& message) {
+      send_to_relays(message);
+    };
+    // A relay closes only after it has measured for 1 s.
+    for (const GridTime end = now.grid + 1200ms; now.grid < end || header.version() == 0;) {
+      advance_time();
+    }
+  }
+
+  History execute_schedule(const Schedule& schedule) {
+    for (const auto& [time, event] : schedule) {
+      call_after(time, [this, event = event] { apply_event(event); });
+    }
+    backup_ = store;
+    call_after(backup_time, [this] { backup_ = store; });
+    History history{.schedule = schedule};
+    for (const GridTime end = now.grid + settling_timeout;
+         now.grid < end && !history.has_settled;) {
+      while (!actions_.empty() && actions_.begin()->first <= now.grid) {
+        actions_.extract(actions_.begin()).mapped()();
+      }
+      advance_time();
+      history.has_settled = has_settled();
+    }
+    history.operations = substation_.get_operations();
+    history.commands = commands_;
+    if (history.has_settled) {
+      history.openings = get_leader().get_state().log.get_entries();
+      history.closings = get_leader().get_state().closings.get_entries();
+      for (const wire::DoNotCloseTag& tag : get_leader().get_switching_state().tags()) {
+        history.tagged_feeders.push_back(tag.feeder());
+      }
+    }
+    return history;
+  }
+
+ private:
+  void call_after(Duration delay, std::function<void()> action) {
+    actions_.emplace(now.grid + delay, std::move(action));
+  }
+
+  void advance_time() {
+    submit_commands();
+    run_step();
+    collect_answers();
+    substation_.advance_time(now);
+    for (Link* link : {&table_link_, &downlink_}) {
+      while (const auto message = link->receive_message(now.grid)) {
+        substation_.deliver_message(now, *message);
+      }
+    }
+    for (wire::Message& message : substation_.take_messages()) {
+      if (fault_ == PlantedFault::records_are_acknowledged_early) {
+        acknowledge_records(message.log_append());
+      }
+      uplink_.send_message(now.grid, std::move(message));
+    }
+    while (const auto message = uplink_.receive_message(now.grid)) {
+      deliver_message({Role::concentrator, 0}, *message);
+    }
+  }
+
+  bool has_settled() {
+    const std::optional<std::size_t> leader = find_leader_index();
+    const bool is_idle =
+        actions_.empty() && leader &&
+        std::ranges::all_of(commands_,
+                            [](const auto& command) { return command.answer.has_value(); }) &&
+        !is_switching_active(get_leader().get_switching_state()) &&
+        get_leader().get_state().log.get_entries().size() +
+                get_leader().get_state().closings.get_entries().size() >=
+            substation_.get_operations().size();
+    active_time_ = is_idle ? active_time_ : now.grid;
+    // A leader that is about to resign writes nothing, so only a later table proves that it has
+    // committed every record.
+    return to_grid_time(header.planned_ns()) > active_time_ + 100ms;
+  }
+
+  void send_to_relays(wire::Message message) {
+    if (fault_ == PlantedFault::orders_never_expire && message.has_switch_order()) {
+      wire::SwitchOrder order;
+      order.ParseFromString(message.switch_order().order());
+      order.set_expiry_ns(to_nanoseconds(now.grid + 1h));
+      message.mutable_switch_order()->set_order(order.SerializeAsString());
+    }
+    // Tables arrive even if orders do not, so the leader takes the relays for reachable.
+    (message.has_table_slice() ? table_link_ : downlink_)
+        .send_message(now.grid, std::move(message));
+  }
+
+  void acknowledge_records(const wire::LogAppend& append) {
+    wire::Message message;
+    for (const wire::LogRecord& record : append.records()) {
+      wire::LogKey& key = *message.mutable_log_acknowledgement()->add_keys();
+      key.set_feeder(record.feeder());
+      key.set_operation_count(record.operation_count());
+      key.set_reporter(record.reporter());
+      key.set_is_closing(record.has_closing());
+    }
+    if (!commands_.empty()) {
+      substation_.deliver_message(now, message);
+    }
+  }
+
+  void add_command(Event event, decltype(OperatorCommand::action) action) {
+    commands_.push_back(
+        {event, {fmt::format("{}.", commands_.size()), "ana", std::move(action), now.grid}});
+  }
+
+  void submit_commands() {
+    for (ClientCommand& client : commands_) {
+      if (client.answer || now.grid < client.next_attempt_time) {
+        continue;
+      }
+      client.command.request_id += fault_ == PlantedFault::retry_has_new_request_id ? "x" : "";
+      // It reaches both coordinators, of which each may take itself for the leader.
+      for (std::size_t index = 0; index < nodes.size(); ++index) {
+        if (nodes[index].coordinator && !nodes[index].is_paused) {
+          submit_command(index, client.command);
+        }
+      }
+      client.next_attempt_time = now.grid + retry_interval;
+    }
+  }
+
+  void collect_answers() {
+    for (const CommandResult& result : std::exchange(results, {})) {
+      ClientCommand& client = commands_.at(std::stoul(result.request_id));
+      if (!client.answer &&
+          (result.status == CommandStatus::accepted || result.status == CommandStatus::refused)) {
+        client.answer = result.outcome;
+        client.answer_time = now.grid;
+      }
+    }
+  }
+
+  /// Returns the last coordinator that has led.
+  std::size_t select_leader() {
+    return leader_index_ = find_leader_index().value_or(leader_index_);
+  }
+
+  void stop_coordinator(std::size_t index) {
+    nodes[index].coordinator.reset();
+    report_exit(index);
+    call_after(restart_delay, [this, index] { restart_node(index); });
+  }
+
+  void restart_relay(bool loses_disk) {
+    substation_.stop_relay(1, loses_disk);
+    call_after(restart_delay, [this] { substation_.start_relay(1); });
+  }
+
+  void cycle_breaker(std::uint32_t feeder) {
+    substation_.operate_locally(feeder, /*is_open=*/false, now.grid);
+    call_after(40ms,
+               [this, feeder] { substation_.operate_locally(feeder, /*is_open=*/true, now.grid); });
+  }
+
+  /// As the manual says: every server stops, and afterward the operator enters the tags again and
+  /// acknowledges the alarm.
+  void restore_backup() {
+    stop_coordinator(0);
+    stop_coordinator(1);
+    store = backup_;
+    if (fault_ == PlantedFault::rollback_has_no_mark) {
+      return;
+    }
+    store.apply_request({.puts = {{loss_mark_key, std::to_string(to_nanoseconds(now.grid))}}});
+    for (const ClientCommand& client : std::vector(commands_)) {
+      if (client.is_accepted() && (client.event == Event::tag_0 || client.event == Event::tag_1)) {
+        add_command(client.event, client.command.action);
+      }
+    }
+    acknowledge_rollback();
+  }
+
+  void acknowledge_rollback() {
+    const bool is_ready =
+        find_leader_index() && std::ranges::all_of(commands_, [](const auto& client) {
+          return client.answer || (client.event != Event::tag_0 && client.event != Event::tag_1);
+        });
+    if (is_ready) {
+      add_command(Event::store_rolls_back, AlarmAcknowledgement{"store_rolled_back"});
+    } else {
+      call_after(100ms, [this] { acknowledge_rollback(); });
+    }
+  }
+
+  void pause_leader() {
+    const std::size_t index = select_leader();
+    nodes[index].is_paused = true;
+    call_after(fault_duration, [this, index] { nodes[index].is_paused = false; });
+  }
+
+  void disconnect_leader() {
+    const std::size_t index = select_leader();
+    nodes[index].store_link = StoreLink::holds_requests;
+    call_after(fault_duration, [this, index] {
+      nodes[index].store_link = StoreLink::connected;
+      apply_held_requests();
+    });
+  }
+
+  void impair_link(Link& link, std::optional<Duration> delay, Duration duration = fault_duration) {
+    link.impair(delay, now.grid + duration);
+    // The run lasts until the relays have sent their records again.
+    call_after(duration + delay.value_or(BreakerLog::max_resend_interval), [] {});
+  }
+
+  void apply_event(Event event) {
+    switch (event) {
+      case Event::restore_all:
+        return add_command(event, RestoreCommand{});
+      case Event::restore_1_by_name:
+        return add_command(event, RestoreCommand{.feeders = {FeederId{1}}});
+      case Event::shed_one_feeder:
+        return add_command(event, ManualShedCommand{feeder_load_mw - 0.1});
+      case Event::abort:
+        return add_command(event, AbortCommand{});
+      case Event::tag_0:
+      case Event::tag_1:
+        return add_command(event, TagCommand{{FeederId{event == Event::tag_0 ? 0U : 1U}}});
+      case Event::crew_closes_1:
+        return substation_.operate_locally(1, /*is_open=*/false, now.grid);
+      case Event::crew_closes_and_opens_0:
+      case Event::crew_closes_and_opens_1:
+        return cycle_breaker(event == Event::crew_closes_and_opens_0 ? 0 : 1);
+      case Event::line_fault_on_1:
+        return substation_.add_line_fault(1);
+      case Event::relay_1_restarts:
+      case Event::relay_1_loses_disk:
+        return restart_relay(event == Event::relay_1_loses_disk);
+      case Event::leader_restarts:
+        return stop_coordinator(select_leader());
+      case Event::leader_pauses:
+        return pause_leader();
+      case Event::leader_loses_store:
+        return disconnect_leader();
+      case Event::store_rolls_back:
+        return restore_backup();
+      case Event::orders_are_late:
+        return impair_link(downlink_, 460ms);
+      case Event::orders_are_expired:
+        return impair_link(downlink_, 1500ms);
+      case Event::orders_are_lost:
+        return impair_link(downlink_, std::nullopt, 15s);
+      case Event::reports_are_late:
+        return impair_link(uplink_, 600ms);
+      case Event::reports_are_lost:
+        return impair_link(uplink_, std::nullopt);
+      case Event::messages_repeat:
+        downlink_.repeat_messages(now.grid);
+        return uplink_.repeat_messages(now.grid);
+    }
+  }
+
+  PlantedFault fault_;
+  ExploredSubstation substation_;
+  Link table_link_;
+  Link downlink_;  ///< For orders and acknowledgements.
+  Link uplink_;
+  MemoryStore backup_;
+  std::multimap<GridTime, std::function<void()>> actions_;
+  std::vector<ClientCommand> commands_;
+  std::size_t leader_index_ = 0;
+  GridTime active_time_;
+};
+
+}  // namespace
+
+History run_schedule(const Schedule& schedule, PlantedFault fault) {
+  return Run(fault).execute_schedule(schedule);
+}
+
+}  // namespace zomara::exploration
