@@ -64,6 +64,7 @@ export function makeFleet(feederCount: number): Schemas["FleetTotals"] {
     last_known_open_count: 0,
     last_known_shed_mw: 0,
     last_known_s: null,
+    last_read_s: null,
     last_known_connected_mw: 0,
     connected_mw: feederCount / 10,
     shed_mw: 0,

@@ -90,6 +90,7 @@ test("shows last known figures, marked, when no breaker can be read", async () =
     shed_mw: 9,
     shed_customer_count: 900,
     last_known_s: START_TIME_S,
+    last_read_s: START_TIME_S,
   };
   await expectText(getGroup(page, "Load shed"), /9\.0 MW last known\s+90 feeders, 900 customers/);
   await expectText(getGroup(page, "Event log"), /Unconfirmed\s+Confirmed to 21:20:00/);

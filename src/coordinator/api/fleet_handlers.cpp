@@ -36,6 +36,7 @@ Json encode_totals(const FleetTotals& totals) {
           {"last_known_open_count", totals.last_known_open_count},
           {"last_known_shed_mw", round_value(totals.last_known_shed_mw)},
           {"last_known_s", encode_time(totals.last_known_time.value_or(GridTime()))},
+          {"last_read_s", encode_time(totals.last_read_time.value_or(GridTime()))},
           {"connected_mw", round_value(totals.connected_mw)},
           {"last_known_connected_mw", round_value(totals.last_known_connected_mw)},
           {"shed_mw", round_value(totals.shed_mw)},

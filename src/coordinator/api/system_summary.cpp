@@ -99,6 +99,7 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
   if (!status.is_known(now)) {
     ++unknown_count;
     last_known_time = std::min(last_known_time.value_or(position.time), position.time);
+    last_read_time = std::min(last_read_time.value_or(status.read_time), status.read_time);
   }
   if (position.is_open) {
     const auto [load_mw, is_estimated] = get_shed_load(coordinator, feeder);

@@ -25,6 +25,7 @@ struct FleetTotals {
   long shed_customer_count = 0;
   double last_known_shed_mw = 0;            ///< Of `shed_mw`.
   std::optional<GridTime> last_known_time;  ///< The oldest, over the unknown breakers.
+  std::optional<GridTime> last_read_time;   ///< Likewise, but only by a relay.
 
   void add_feeder(const Coordinator& coordinator, FeederId feeder,
                   const LastKnownPosition& position, bool is_shadowed, GridTime now);

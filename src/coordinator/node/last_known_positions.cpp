@@ -7,7 +7,7 @@
 namespace zomara {
 
 std::vector<LastKnownPosition> list_last_known_positions(const Observations& node) {
-  // The event log has no closings, so this alarm is the only stored list of open feeders.
+  // This alarm lists the open feeders, also those that only a field check found.
   const auto& alarms = node.get_state().alarms.entries();
   const auto record = std::ranges::find(alarms, load_shed_alarm_id, &stored::AlarmRecord::alarm_id);
   const bool has_record = record != alarms.end() && record->cleared_ns() == 0;

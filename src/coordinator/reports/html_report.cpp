@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 
 #include <fmt/format.h>
 #include <boost/property_tree/detail/xml_parser_utils.hpp>
@@ -178,7 +179,8 @@ std::string format_reasons(const IncidentReport& incident, const Grid& grid) {
 
 std::string format_nadir(const IncidentReport& incident) {
   if (incident.nadir_hz) {
-    return fmt::format("{:.3f} Hz", *incident.nadir_hz);
+    // The incident list shows three decimals of the API's four.
+    return fmt::format("{:.3f} Hz", std::round(double{*incident.nadir_hz} * 1e4) / 1e4);
   }
   return incident.lowest_sample_hz ? fmt::format("not recorded; the lowest sample was {:.3f} Hz",
                                                  *incident.lowest_sample_hz)

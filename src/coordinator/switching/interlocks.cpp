@@ -150,6 +150,7 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
   const std::vector<FeederId> closing = list_unseen_closings(context, state);
   std::size_t unread_count = 0;
   std::size_t unlogged_count = 0;
+  bool uses_field_check = false;
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
     const SwitchingFeeder& feeder = context.feeders[index];
     // An unreachable relay can follow a late round, of which its own opening may be the only trace.
@@ -167,6 +168,7 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
                               find_field_check_time(state, substation) == read_time) &&
                              read_time > find_order_deadline(state, to_id<FeederId>(index)) &&
                              std::ranges::count(closing, to_id<FeederId>(index)) == 0));
+    uses_field_check |= !feeder.is_known && find_field_check_time(state, substation) == read_time;
     unread_count += is_read ? 0 : 1;
     unlogged_count += feeder.is_logged ? 0 : 1;
     if (!is_read || !feeder.is_logged) {
@@ -180,7 +182,10 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
                            });
   interlock.message =
       interlock.is_satisfied
-          ? "Every breaker has been read since the last incident, and every opening is committed."
+          ? fmt::format(
+                "Every breaker has been read{} since the last incident, and every opening is "
+                "committed.",
+                uses_field_check ? " or field-checked" : "")
           : fmt::format(
                 "Breakers not read since the last incident: {}. Breakers with an uncommitted "
                 "opening: {}.",

@@ -190,7 +190,7 @@ std::string format_closings(const Json& page) {
 }
 
 std::string format_audit(const Json& page) {
-  return format_page(page, {"time_s", "operator", "accepted", "description", "message"},
+  return format_page(page, {"time_s", "operator", "accepted", "description", "feeders", "message"},
                      "No command has been given.");
 }
 

@@ -19,7 +19,7 @@ export function DataAge() {
   const { ageS, isStale, timeS } = useViewAge();
   const { fleet } = useStatus().status;
   const unknownAge =
-    fleet.last_known_s === null ? "" : ` for ${formatDuration(timeS - fleet.last_known_s)}`;
+    fleet.last_read_s === null ? "" : ` for ${formatDuration(timeS - fleet.last_read_s)}`;
   return (
     <>
       {fleet.unknown_count < fleet.feeder_count && (

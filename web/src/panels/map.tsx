@@ -1,9 +1,10 @@
-import { useRef } from "preact/hooks";
+import { useMemo, useRef } from "preact/hooks";
 import type { Schemas } from "../api/types";
 import { Badge } from "../components/badge";
 import { type Size, useElementSize } from "../components/element_size";
 import { Panel } from "../components/panel";
 import { formatNumber } from "../format";
+import { placeLabels, type Point } from "../map_labels";
 import { useResource } from "../polling";
 import { useSession } from "../session";
 
@@ -11,11 +12,6 @@ const MARGIN_PX = 26;
 const RADIUS_PX = 8;
 
 type FleetTotals = Schemas["FleetTotals"];
-
-interface Point {
-  x: number;
-  y: number;
-}
 
 /** Fits the buses into `size`, north up, with the same scale on both axes. */
 function projectBuses(buses: Schemas["Bus"][], { width, height }: Size) {
@@ -57,24 +53,15 @@ function describeFleet(fleet: FleetTotals) {
   );
 }
 
-/** A label is below its marker, unless another marker is there. */
-function getLabelOffset(point: Point, points: Point[]) {
-  const isObstructed = points.some(
-    ({ x, y }) =>
-      Math.abs(x - point.x) < 1.75 * RADIUS_PX && y > point.y && y - point.y < 4.5 * RADIUS_PX,
-  );
-  return isObstructed ? -RADIUS_PX - 6 : RADIUS_PX + 14;
-}
-
 interface BusMarkerProps {
   name: string;
   point: Point;
-  labelOffsetPx: number;
+  labelOffset: Point;
   fleet?: FleetTotals;
   units: string[];
 }
 
-function BusMarker({ name, point, labelOffsetPx, fleet, units }: BusMarkerProps) {
+function BusMarker({ name, point, labelOffset, fleet, units }: BusMarkerProps) {
   const openCount = fleet ? fleet.open_count + fleet.last_known_open_count : 0;
   const squareSizePx = 2 * RADIUS_PX + 6;
   return (
@@ -106,7 +93,7 @@ function BusMarker({ name, point, labelOffsetPx, fleet, units }: BusMarkerProps)
             ?
           </text>
         )}
-        <text y={labelOffsetPx}>{name}</text>
+        <text {...labelOffset}>{name}</text>
       </g>
     </a>
   );
@@ -128,7 +115,11 @@ export function MapPanel() {
   );
   const container = useRef<HTMLDivElement>(null);
   const size = useElementSize(container);
-  const points = projectBuses(grid.buses, size);
+  const { width, height } = size;
+  const [points, labelOffsets] = useMemo(() => {
+    const projected = projectBuses(grid.buses, { width, height });
+    return [projected, placeLabels(projected, RADIUS_PX + 3)] as const;
+  }, [grid, width, height]);
   const fleets = new Map(poll.data?.items.map(({ bus, fleet }) => [bus, fleet]));
   return (
     <Panel
@@ -163,7 +154,7 @@ export function MapPanel() {
               key={name}
               name={name}
               point={point}
-              labelOffsetPx={getLabelOffset(point, [...points.values()])}
+              labelOffset={labelOffsets.get(name)!}
               fleet={fleets.get(name)}
               units={grid.units.filter((unit) => unit.bus === name).map((unit) => unit.name)}
             />
