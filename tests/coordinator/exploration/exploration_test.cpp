@@ -106,13 +106,17 @@ std::string find_planted_fault(PlantedFault fault, const Schedule& prefix) {
 TEST(SwitchingExploration, FindsEachPlantedFault) {
   using testing::StartsWith;
   const ScheduledEvent restore{0s, Event::restore_all};
-  EXPECT_THAT(find_planted_fault(PlantedFault::orders_never_expire, {restore, {0s, Event::orders_are_expired}}),
+  EXPECT_THAT(find_planted_fault(PlantedFault::orders_never_expire,
+                                 {restore, {0s, Event::orders_are_expired}}),
               StartsWith("aborted_restore_closed"));
-  EXPECT_THAT(find_planted_fault(PlantedFault::rollback_has_no_mark, {restore, {260ms, Event::tag_0}}),
-              StartsWith("tag_lost"));
-  EXPECT_THAT(find_planted_fault(PlantedFault::retry_has_new_request_id, {{0s, Event::shed_one_feeder}}),
-              StartsWith("refused_restore_closed"));
-  EXPECT_THAT(find_planted_fault(PlantedFault::records_are_acknowledged_early, {restore}), StartsWith("details_lost"));
+  EXPECT_THAT(
+      find_planted_fault(PlantedFault::rollback_has_no_mark, {restore, {260ms, Event::tag_0}}),
+      StartsWith("tag_lost"));
+  EXPECT_THAT(
+      find_planted_fault(PlantedFault::retry_has_new_request_id, {{0s, Event::shed_one_feeder}}),
+      StartsWith("refused_restore_closed"));
+  EXPECT_THAT(find_planted_fault(PlantedFault::records_are_acknowledged_early, {restore}),
+              StartsWith("details_lost"));
 }
 
 }  // namespace
