@@ -17,9 +17,12 @@ constexpr double candidate_evidence = -4;
 constexpr double lasting_evidence = 3;
 constexpr double answered_evidence = 7;
 
-/// A fleet that sheds opens another breaker of the substation, which a fault alone does not. That
-/// is worth this much, so it confirms no disturbance that is likelier to be something else.
-constexpr double opening_evidence = answered_evidence;
+/// An opening in the substation is worth this much, so it confirms no disturbance that is likelier to
+/// be something else. A low frequency at the end of the hold is worth twice that.
+constexpr double support_evidence = answered_evidence;
+
+/// That frequency is this many times as far from nominal as the edge of the steady band.
+constexpr double low_fall_ratio = 1.25;
 
 /// A conclusion that nothing has been shed needs this probability.
 constexpr double certainty = 0.9;
@@ -254,9 +257,12 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
   const LossBelief& belief = candidate_->belief;
   const SampleIndex onset = candidate_->get_onset_index();
   const SampleIndex age = get_now() - onset + 1;
+  // No fault that the grid rides through leaves frequency that low for so long.
+  const bool is_low = age >= Contract::held_count && low_count_ > Contract::overdue_count &&
+                      get_level_hz() < -low_fall_ratio * schedule_.low_fall_hz;
   const double evidence =
       belief.evidence +
-      (inputs_.opening_index > onset && incident_->position_mw == 0 ? opening_evidence : 0);
+      (incident_->position_mw == 0 ? support_evidence * (int{inputs_.opening_index > onset} + 2 * int{is_low}) : 0);
   if (evidence < (is_further_loss(onset) ? answered_evidence : lasting_evidence)) {
     return std::nullopt;
   }

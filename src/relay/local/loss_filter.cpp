@@ -49,7 +49,10 @@ constexpr double spread_per_shed_share = 10;
 
 // A track is dropped this far below the best score, or beyond this many better ones.
 constexpr double pruning_margin = 20;
-constexpr std::size_t max_track_count = 80;
+constexpr std::size_t max_track_count = 60;
+
+/// Each onset starts this many of its sources.
+constexpr std::size_t max_onset_track_count = 40;
 
 /// The factor by which `source` lowers frequency faster than simulated, because units have tripped.
 float compute_rocof_ratio(const LossPrior& prior, const wire::Hypothesis& source) {
@@ -113,6 +116,7 @@ class LossFilter::Implementation {
                static_cast<float>(prior_.voltage_sigma_pu)},
         next_index_(jump_index - ShedSchedule::max_fault_count),
         jump_index_(jump_index) {
+    events_.reserve(3 * max_track_count + max_onset_track_count);
     while (!trace.get_point(next_index_).is_valid()) {
       ++next_index_;
     }
@@ -138,11 +142,11 @@ class LossFilter::Implementation {
         jump_index_ = next_index_;
         restart_swings();
       }
-      if (next_index_ >= jump_index_ && next_index_ - jump_index_ <= max_lag) {
-        add_onsets(trace);
-      }
       for (ResponseTrack& track : swings_) {
         track.add_sample(sample);
+      }
+      if (next_index_ >= jump_index_ && next_index_ - jump_index_ <= 2 * max_lag) {
+        add_onset(trace);
       }
       prune_events();
     }
@@ -181,7 +185,7 @@ class LossFilter::Implementation {
   }
 
   bool is_active() const {
-    return !has_ended_ && (!events_.empty() || next_index_ - jump_index_ <= max_lag);
+    return !has_ended_ && (!events_.empty() || next_index_ - jump_index_ <= 2 * max_lag);
   }
 
  private:
@@ -230,27 +234,31 @@ class LossFilter::Implementation {
     }
   }
 
-  /// Starts every source at each recent sample that has not been an onset yet.
-  void add_onsets(const Trace& trace) {
-    for (SampleIndex lag = std::ssize(recent_swings_) - 1; lag >= 0; --lag) {
-      ResponseTrack start = recent_swings_[lag];
-      const SampleIndex onset = next_index_ - lag;
-      // In a swing, most jumps are part of the event that caused it.
-      start.score -= 2 * std::log(start.get_drift());
-      if (onset <= onset_index_ || start.score < best_score_ - 1.5 * pruning_margin) {
-        continue;
-      }
-      onset_index_ = onset;
-      std::vector<TrackSample> samples;
-      for (SampleIndex index = onset; index <= next_index_; ++index) {
-        samples.emplace_back(trace, index, noise_);
-      }
-      for (const EventSource& source : sources_) {
-        ResponseTrack& track = events_.emplace_back(start);
-        track.start_event(source, onset);
-        for (const TrackSample& sample : samples) {
-          add_event_sample(track, sample);
-        }
+  /// Starts the likeliest sources `max_lag` samples ago.
+  void add_onset(const Trace& trace) {
+    ResponseTrack start = recent_swings_.back();
+    const SampleIndex onset = next_index_ - std::ssize(recent_swings_) + 1;
+    // In a swing, most jumps are part of the event that caused it.
+    start.score -= 2 * std::log(start.get_drift());
+    if (start.score < best_score_ - pruning_margin) {
+      return;
+    }
+    std::vector<TrackSample> samples;
+    for (SampleIndex index = onset; index <= next_index_; ++index) {
+      samples.emplace_back(trace, index, noise_);
+    }
+    std::vector<std::pair<double, const EventSource*>> sources;
+    sources.reserve(sources_.size());
+    for (const EventSource& source : sources_) {
+      sources.emplace_back(start.screen_event(source, samples), &source);
+    }
+    std::ranges::sort(sources, std::greater());
+    sources.resize(std::min(sources.size(), max_onset_track_count));
+    for (const auto& [screened_score, source] : sources) {
+      ResponseTrack& track = events_.emplace_back(start);
+      track.start_event(*source, onset);
+      for (const TrackSample& sample : samples) {
+        add_event_sample(track, sample);
       }
     }
   }
@@ -286,15 +294,13 @@ class LossFilter::Implementation {
         has_ended_ = get_age(track) == incident_response_length;
       }
     }
-    const double margin_score = best_score_ - pruning_margin;
-    double min_score = margin_score;
+    double min_score = best_score_ - pruning_margin;
     if (scores.size() > max_track_count) {
       std::ranges::nth_element(scores, scores.begin() + max_track_count, std::greater());
       min_score = std::max(min_score, scores[max_track_count]);
     }
-    // The first samples of an event hardly tell its sources apart.
     std::erase_if(events_, [&](const ResponseTrack& track) {
-      return !(track.score > (get_age(track) <= max_lag ? margin_score : min_score)) ||
+      return !(track.score > min_score) ||
              (!has_ended_ && get_age(track) == incident_response_length);
     });
   }
@@ -304,7 +310,6 @@ class LossFilter::Implementation {
   std::array<float, 2> noise_;
   SampleIndex next_index_;
   SampleIndex jump_index_;                                   ///< The newest.
-  SampleIndex onset_index_ = to_sample_index(distant_past);  ///< The newest that has tracks.
   std::vector<ResponseTrack> swings_;                        ///< The tracks with no event.
   std::deque<ResponseTrack>
       recent_swings_;  ///< The best of those before each sample, newest first.

@@ -66,6 +66,32 @@ auto get_loadings(const SignatureRow& row) {
 
 float square(float value) { return value * value; }
 
+/// The source's size as a value of the response's first factor.
+float compute_size_score(const EventSource& source) {
+  return std::clamp<float>(
+      (source.size.mean_mw - source.hypothesis->mean_mw()) / source.hypothesis->sigma_mw(),
+      -max_size_score, max_size_score);
+}
+
+/// The densities of an error as an ordinary one and as an outlier, each times its probability.
+struct ErrorDensity {
+  ErrorDensity(float error, float variance, float roughness, float previous_outlier_probability)
+      : tail(1 + square(error) / (5 * variance)) {
+    // Student's distribution with 5 degrees of freedom, and Cauchy's.
+    constexpr float student_peak = 0.3796F;
+    const float prior = outlier_prior + repeated_outlier_prior * previous_outlier_probability;
+    const float scale = std::max(roughness, std::sqrt(variance));
+    const float outlier =
+        prior * scale / (std::numbers::pi_v<float> * (square(scale) + square(error)));
+    total = outlier + (1 - prior) * student_peak / (std::sqrt(variance) * tail * tail * tail);
+    outlier_probability = outlier / total;
+  }
+
+  float tail;
+  float total = 0;
+  float outlier_probability = 0;
+};
+
 }  // namespace
 
 TrackSample::TrackSample(const Trace& trace, SampleIndex sample_index,
@@ -99,9 +125,7 @@ void ResponseTrack::start_event(const EventSource& source, SampleIndex index) {
   source_ = &source;
   onset_index_ = index;
   score += source.log_prior;
-  size_score_ = std::clamp<float>(
-      (source.size.mean_mw - source.hypothesis->mean_mw()) / source.hypothesis->sigma_mw(),
-      -max_size_score, max_size_score);
+  size_score_ = compute_size_score(source);
   covariance_.diagonal().head<factor_count>().setConstant(square(source.spread));
   covariance_(0, 0) = square(source.size.sigma_mw / source.size.mean_mw);
   covariance_.diagonal().segment<2>(residual_state).setConstant(square(residual_share));
@@ -205,20 +229,12 @@ void ResponseTrack::add_value(const TrackSample& sample, int channel) {
   const float variance = square(sample.noise[channel]) + prediction.variance +
                          std::max(0.0F, prediction.loadings.dot(gain));
 
-  // An ordinary error has Student's distribution with 5 degrees of freedom, and an outlier
-  // Cauchy's.
-  constexpr float student_peak = 0.3796F;
-  const float tail = 1 + square(error) / (5 * variance);
-  const float prior = outlier_prior + repeated_outlier_prior * outlier_probability_;
-  const float ordinary = (1 - prior) * student_peak / (std::sqrt(variance) * tail * tail * tail);
-  const float scale = std::max(sample.roughness[channel], std::sqrt(variance));
-  const float outlier =
-      prior * scale / (std::numbers::pi_v<float> * (square(scale) + square(error)));
-  const float probability = outlier / (ordinary + outlier);
-  score += std::log((ordinary + outlier) * sample.noise[channel]);
+  const ErrorDensity density(error, variance, sample.roughness[channel], outlier_probability_);
+  const float probability = density.outlier_probability;
+  score += std::log(density.total * sample.noise[channel]);
   outlier_probability_ = std::max(probability, channel == 0 ? 0 : outlier_probability_);
 
-  const State weights = (1 - probability) * std::min(1.0F, 2 / tail) / variance * gain;
+  const State weights = (1 - probability) * std::min(1.0F, 2 / density.tail) / variance * gain;
   mean_ += error * weights;
   covariance_.noalias() -= weights.lazyProduct(gain.transpose());
   if (channel == 1) {  // An outlier of frequency is a pulse, but one of voltage is a step.
@@ -237,6 +253,34 @@ void ResponseTrack::add_sample(const TrackSample& sample) {
   } else {
     has_fault_ = true;
   }
+}
+
+double ResponseTrack::screen_event(const EventSource& source,
+                                   std::span<const TrackSample> samples) const {
+  const float size_score = compute_size_score(source);
+  const float size_mw = source.size.mean_mw;
+  double likelihood = 1;
+  float outlier_probability = outlier_probability_;
+  for (std::size_t row_index = 0; row_index < 2 * samples.size(); ++row_index) {
+    const int channel = row_index % 2;
+    const TrackSample& sample = samples[row_index / 2];
+    const SignatureRow& row = source.response->loss[row_index];
+    const float mean = row.mean + row.scale.get_value() * row.loadings[0] * size_score;
+    const float variance =
+        square(sample.noise[channel]) + covariance_(level_state + channel, level_state + channel) +
+        square(source.size.sigma_mw * mean) +
+        square(size_mw * source.spread) * (square(row.residual.get_value()) +
+                                           get_loadings(row).tail<factor_count - 1>().squaredNorm());
+    const float baseline = mean_[level_state + channel] +
+                           static_cast<float>(sample.index - samples.front().index + 1) * mean_[slope_state + channel];
+    if (sample.is_valid) {
+      const ErrorDensity density(sample.values[channel] - baseline - size_mw * mean, variance,
+                                 sample.roughness[channel], outlier_probability);
+      likelihood *= density.total * sample.noise[channel];
+      outlier_probability = density.outlier_probability;
+    }
+  }
+  return source.log_prior + std::log(likelihood);
 }
 
 LossExplanation ResponseTrack::describe_loss() const {

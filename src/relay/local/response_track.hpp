@@ -1,6 +1,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <span>
 
 #include "model/trace/trace.hpp"
 #include "relay/local/loss_belief.hpp"
@@ -56,6 +57,10 @@ class ResponseTrack {
 
   /// With an event, the sample is at most `incident_response_length` - 1 after its onset.
   void add_sample(const TrackSample& sample);
+
+  /// Approximates what `samples` would add to the score if `source` began at the first of them. It
+  /// ignores their correlation, and costs a twentieth of filtering them.
+  double screen_event(const EventSource& source, std::span<const TrackSample> samples) const;
 
   /// Its probability is 0.
   LossExplanation describe_loss() const;
