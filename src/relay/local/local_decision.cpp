@@ -17,8 +17,8 @@ constexpr double candidate_evidence = -4;
 constexpr double lasting_evidence = 3;
 constexpr double answered_evidence = 7;
 
-/// An opening in the substation is worth this much, so it confirms no disturbance that is likelier to
-/// be something else. A low frequency at the end of the hold is worth twice that.
+/// An opening in the substation is worth this much, so it confirms no disturbance that is likelier
+/// to be something else. A low frequency at the end of the hold is worth twice that.
 constexpr double support_evidence = answered_evidence;
 
 /// That frequency is this many times as far from nominal as the edge of the steady band.
@@ -75,6 +75,19 @@ constexpr double swing_share = 0.4;
 /// One bus's RoCoF can exceed the grid's by a third, and a top-up opens a random sample of feeders,
 /// so each sheds this share of its measurement.
 constexpr double measured_share = 0.75;
+
+/// A fall has begun at this share of the way to the edge of the steady band.
+constexpr double fall_start_share = 0.25;
+
+/// The smallest promised loss takes about this long to fall that far.
+constexpr int fall_lag_count = count_samples(100ms);
+
+/// It is measured over this time, in which voltage relief hides about as much as a swing adds.
+constexpr int fall_count = count_samples(900ms);
+constexpr double fall_share = 0.8;
+
+/// It has lasted if this share of its largest imbalance remains.
+constexpr double lasting_share = 0.4;
 
 /// Each check measures the remainder over this time, which is more than the slowest swing's period.
 constexpr int check_count = count_samples(2100ms);
@@ -262,7 +275,9 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
                       get_level_hz() < -low_fall_ratio * schedule_.low_fall_hz;
   const double evidence =
       belief.evidence +
-      (incident_->position_mw == 0 ? support_evidence * (int{inputs_.opening_index > onset} + 2 * int{is_low}) : 0);
+      (incident_->position_mw == 0
+           ? support_evidence * (int{inputs_.opening_index > onset} + 2 * int{is_low})
+           : 0);
   if (evidence < (is_further_loss(onset) ? answered_evidence : lasting_evidence)) {
     return std::nullopt;
   }
@@ -350,8 +365,7 @@ std::optional<LocalStep> LocalDecision::size_loss(LocalRule rule) {
     position_mw =
         mw / std::lerp(1, get_open_share(), replaced_share) / std::max(1.0, inputs_.load_ratio);
   } else if (dropped_mw > 0) {
-    const bool may_be_return =
-        dropped_mw > mw / 2 && belief.compute_mean(&LossExplanation::is_unit) < 0.5;
+    const bool may_be_return = belief.compute_mean(&LossExplanation::is_unit) < 0.5;
     position_mw = mw = may_be_return ? 0 : std::min(mw, net_mw);
   }
   if (is_further_loss(onset)) {
@@ -370,6 +384,51 @@ std::optional<LocalStep> LocalDecision::size_loss(LocalRule rule) {
   incident.fleet = rule == LocalRule::whole ? FleetState::absent : incident.fleet;
   candidate_->is_sized = true;
   return take_step(incident.earlier_mw + position_mw - incident.position_mw, rule);
+}
+
+/// At the end of the hold, the swing equation sizes a fall that no explanation has.
+std::optional<LocalStep> LocalDecision::size_fall() {
+  const SampleIndex now = get_now();
+  const SampleIndex onset = now - Contract::held_count + 1;
+  if (low_count_ < emergency_count ||
+      (incident_ && (incident_->sized_mw > 0 || incident_->fleet == FleetState::absent))) {
+    return std::nullopt;
+  }
+  // It applies once, when the onset is the last sample before frequency left its earlier level.
+  const double start_hz = find_level_hz(trace_, onset - ShedSchedule::max_fault_count, schedule_) -
+                          fall_start_share * schedule_.low_fall_hz;
+  const auto has_fallen = [&](SampleIndex index) {
+    return !(find_level_hz(trace_, index + fall_lag_count, schedule_) > start_hz);
+  };
+  if (has_fallen(onset) ||
+      !(start_hz > -schedule_.low_fall_hz && start_hz < schedule_.surplus_hz)) {
+    return std::nullopt;
+  }
+  for (SampleIndex index = onset + 1; index + fall_lag_count <= now; ++index) {
+    if (!has_fallen(index)) {
+      return std::nullopt;
+    }
+  }
+  if (!incident_ || incident_->position_mw == 0) {
+    start_incident(onset);
+  }
+  // Other relays may have shed a part of it since.
+  double peak_mw = 0;
+  for (SampleIndex last = now;
+       last - fall_count >=
+       std::max(onset, std::min(clearing_index_, onset + ShedSchedule::max_fault_count));
+       last -= schedule_.confirmation_count) {
+    peak_mw = std::max(peak_mw, measure_imbalance_mw(last - fall_count, last));
+  }
+  const bool has_lasted =
+      get_level_hz() < -schedule_.hold_fall_hz / critical_fall_ratio ||
+      inputs_.opening_index > onset ||
+      measure_imbalance_mw(now - emergency_count, now) > lasting_share * peak_mw;
+  if (!has_lasted || peak_mw < ShedSchedule::undersized_share * get_standalone_mw()) {
+    return std::nullopt;
+  }
+  incident_->sized_mw = fall_share * peak_mw;
+  return take_step(incident_->sized_mw - incident_->position_mw, LocalRule::fall);
 }
 
 /// A lower bound of the rate at which the grid's frequency has fallen since the last step.
@@ -470,9 +529,9 @@ std::optional<LocalStep> LocalDecision::size_top_up() {
       std::max(total_mw + progress.measured_mw, incident.belief.compute_quantile_mw(0.5));
   const bool is_confirmed =
       incident.belief.evidence > lasting_evidence || total_mw > 0 || low_count_ > 0;
-  if (is_confirmed &&
-      std::min(progress.measured_mw, remainder_mw) >
-          std::max(max_fleet_remainder_share * size_mw, schedule_.get_unshed_mw(load_mw))) {
+  if (is_confirmed && std::min(progress.measured_mw, remainder_mw) >
+                          std::max(max_fleet_remainder_share * size_mw,
+                                   schedule_.get_unshed_mw(load_mw) / (total_mw > 0 ? 2 : 1))) {
     incident.fleet = FleetState::absent;
   }
   if (remainder_mw < min_top_up_share * size_mw || incident.fleet == FleetState::unknown) {
@@ -535,6 +594,7 @@ std::optional<LocalStep> LocalDecision::decide_step(const LocalInputs& inputs) {
     return std::nullopt;
   }
   std::optional<LocalStep> step = size_emergency();
+  step = step ? step : size_fall();
   step = step ? step : size_top_up();
   return step ? step : size_recovery();
 }

@@ -8,7 +8,7 @@
 namespace zomara {
 
 /// The rules of docs/local-decision.md.
-enum class LocalRule : std::uint8_t { round, share, whole, top_up, emergency, recovery };
+enum class LocalRule : std::uint8_t { round, share, whole, fall, top_up, emergency, recovery };
 
 /// A decision to open `mw` further into the latched table.
 struct LocalStep {
@@ -81,6 +81,7 @@ class LocalDecision {
   std::optional<LocalRule> select_loss_rule() const;
   double measure_dropped_mw() const;
   std::optional<LocalStep> size_loss(LocalRule rule);
+  std::optional<LocalStep> size_fall();
   double bound_fall_hz_per_s() const;
   std::optional<LocalStep> size_emergency();
   std::optional<LocalStep> size_top_up();

@@ -51,6 +51,9 @@ constexpr double spread_per_shed_share = 10;
 constexpr double pruning_margin = 20;
 constexpr std::size_t max_track_count = 60;
 
+/// The width of the governors' deadband, within which frequency wanders freely.
+constexpr double min_unseen_fall_hz = 0.03;
+
 /// Each onset starts this many of its sources.
 constexpr std::size_t max_onset_track_count = 40;
 
@@ -115,7 +118,17 @@ class LossFilter::Implementation {
         noise_{static_cast<float>(prior_.frequency_sigma_hz),
                static_cast<float>(prior_.voltage_sigma_pu)},
         next_index_(jump_index - ShedSchedule::max_fault_count),
-        jump_index_(jump_index) {
+        jump_index_(jump_index),
+        first_onset_index_(jump_index - max_lag) {
+    // Beside large units a loss may show no jump, and the first is then that of its shed.
+    const auto find_level_hz = [&](SampleIndex last) {
+      return trace.find_median(&TracePoint::deviation_hz, last - max_lag, last)
+          .value_or(std::nan(""));
+    };
+    if (find_level_hz(next_index_) - find_level_hz(jump_index - 1) > min_unseen_fall_hz) {
+      first_onset_index_ = next_index_;
+      next_index_ -= ShedSchedule::max_fault_count;
+    }
     events_.reserve(3 * max_track_count + max_onset_track_count);
     while (!trace.get_point(next_index_).is_valid()) {
       ++next_index_;
@@ -145,7 +158,7 @@ class LossFilter::Implementation {
       for (ResponseTrack& track : swings_) {
         track.add_sample(sample);
       }
-      if (next_index_ >= jump_index_ && next_index_ - jump_index_ <= 2 * max_lag) {
+      if (next_index_ >= first_onset_index_ + max_lag && next_index_ - jump_index_ <= 2 * max_lag) {
         add_onset(trace);
       }
       prune_events();
@@ -309,8 +322,9 @@ class LossFilter::Implementation {
   std::vector<EventSource> sources_;
   std::array<float, 2> noise_;
   SampleIndex next_index_;
-  SampleIndex jump_index_;                                   ///< The newest.
-  std::vector<ResponseTrack> swings_;                        ///< The tracks with no event.
+  SampleIndex jump_index_;  ///< The newest.
+  SampleIndex first_onset_index_;
+  std::vector<ResponseTrack> swings_;  ///< The tracks with no event.
   std::deque<ResponseTrack>
       recent_swings_;  ///< The best of those before each sample, newest first.
   std::vector<ResponseTrack> events_;

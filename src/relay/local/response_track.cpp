@@ -266,13 +266,15 @@ double ResponseTrack::screen_event(const EventSource& source,
     const TrackSample& sample = samples[row_index / 2];
     const SignatureRow& row = source.response->loss[row_index];
     const float mean = row.mean + row.scale.get_value() * row.loadings[0] * size_score;
-    const float variance =
-        square(sample.noise[channel]) + covariance_(level_state + channel, level_state + channel) +
-        square(source.size.sigma_mw * mean) +
-        square(size_mw * source.spread) * (square(row.residual.get_value()) +
-                                           get_loadings(row).tail<factor_count - 1>().squaredNorm());
-    const float baseline = mean_[level_state + channel] +
-                           static_cast<float>(sample.index - samples.front().index + 1) * mean_[slope_state + channel];
+    const float variance = square(sample.noise[channel]) +
+                           covariance_(level_state + channel, level_state + channel) +
+                           square(source.size.sigma_mw * mean) +
+                           square(size_mw * source.spread) *
+                               (square(row.residual.get_value()) +
+                                get_loadings(row).tail<factor_count - 1>().squaredNorm());
+    const float baseline =
+        mean_[level_state + channel] +
+        static_cast<float>(sample.index - samples.front().index + 1) * mean_[slope_state + channel];
     if (sample.is_valid) {
       const ErrorDensity density(sample.values[channel] - baseline - size_mw * mean, variance,
                                  sample.roughness[channel], outlier_probability);
