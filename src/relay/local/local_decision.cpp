@@ -15,7 +15,7 @@ using Contract = CutOffContract;
 // still falls, and to open although a shed or a swing hides that fall.
 constexpr double candidate_evidence = -4;
 constexpr double lasting_evidence = 3;
-constexpr double answered_evidence = 7;
+constexpr double answered_evidence = 9;
 
 /// An opening in the substation is worth this much, so it confirms no disturbance that is likelier
 /// to be something else. A low frequency at the end of the hold is worth twice that.
@@ -290,6 +290,11 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
     return loss.get_mw() / model.get_inertia(get_now());
   });
   const double level_hz = get_level_hz();
+  // A fault or a reclosing can imitate any size, so only frequency confirms a loss that no known
+  // generation explains.
+  if (low_count_ == 0 && belief.compute_mean(&LossExplanation::is_hidden) > 0.5) {
+    return std::nullopt;
+  }
   const bool is_followed = filter_ && jump_->index == candidate_->jump_index;
   const bool is_critical =
       level_hz - fall_hz_per_s * lead_s < -critical_fall_ratio * schedule_.hold_fall_hz;
@@ -304,6 +309,7 @@ std::optional<LocalRule> LocalDecision::select_loss_rule() const {
                             belief.compute_mean(&LossExplanation::shed_share) < 0.5;
     // A further loss needs no share, and the openings of other relays can imitate one.
     return evidence > answered_evidence && !is_further_loss(onset) &&
+                   belief.compute_mean(&LossExplanation::is_hidden) < 0.5 &&
                    (!is_followed || is_critical || is_partial)
                ? std::optional(LocalRule::share)
                : std::nullopt;
@@ -400,8 +406,13 @@ std::optional<LocalStep> LocalDecision::size_fall() {
   const auto has_fallen = [&](SampleIndex index) {
     return !(find_level_hz(trace_, index + fall_lag_count, schedule_) > start_hz);
   };
-  if (has_fallen(onset) ||
-      !(start_hz > -schedule_.low_fall_hz && start_hz < schedule_.surplus_hz)) {
+  // A fall that continues a swing is part of the event that caused it.
+  const double earlier_hz = find_level_hz(trace_, onset - Contract::held_count, schedule_);
+  const bool follows_fault = clearing_index_ < onset - ShedSchedule::max_fault_count &&
+                             clearing_index_ > onset - low_timeout_count;
+  if (has_fallen(onset) || follows_fault ||
+      !(start_hz > -schedule_.low_fall_hz &&
+        std::abs(earlier_hz - start_hz) < schedule_.surplus_hz)) {
     return std::nullopt;
   }
   for (SampleIndex index = onset + 1; index + fall_lag_count <= now; ++index) {
@@ -420,8 +431,8 @@ std::optional<LocalStep> LocalDecision::size_fall() {
        last -= schedule_.confirmation_count) {
     peak_mw = std::max(peak_mw, measure_imbalance_mw(last - fall_count, last));
   }
+  // A resistive fault or returning generation leaves frequency low too, but no imbalance.
   const bool has_lasted =
-      get_level_hz() < -schedule_.hold_fall_hz / critical_fall_ratio ||
       inputs_.opening_index > onset ||
       measure_imbalance_mw(now - emergency_count, now) > lasting_share * peak_mw;
   if (!has_lasted || peak_mw < ShedSchedule::undersized_share * get_standalone_mw()) {
@@ -441,9 +452,13 @@ double LocalDecision::bound_fall_hz_per_s() const {
   const auto find_fall = [&](SampleIndex first) {
     return trace_.find_fall_hz_per_s(std::max(first, settled_index), now).value_or(0);
   };
-  const double fall_hz_per_s = std::min(
-      find_fall(now - emergency_count),
-      find_fall(now - ShedSchedule::max_fault_count - emergency_count / 2) / measured_share);
+  double fall_hz_per_s = find_fall(now - emergency_count);
+  // After a fault or a shed, a longer time tells a fall from a swing.
+  if (now - std::max(step_index_, clearing_index_) < check_count) {
+    fall_hz_per_s = std::min(
+        fall_hz_per_s,
+        find_fall(now - ShedSchedule::max_fault_count - emergency_count / 2) / measured_share);
+  }
   if (!incident_) {
     return fall_hz_per_s;
   }

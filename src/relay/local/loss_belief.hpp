@@ -18,6 +18,7 @@ struct LossExplanation {
   PowerEstimate surplus;   ///< What an exact shed leaves, because voltages and line losses change.
   double shed_share = 0;   ///< The load that has opened since, over the size.
   bool has_fault = false;  ///< The voltage has a step or a gap that the loss does not explain.
+  bool is_hidden = false;  ///< It is no unit, and exceeds the unmetered generation.
 
   bool is_unit() const { return unit.has_value(); }
   double get_mw() const { return size.mean_mw; }

@@ -216,15 +216,17 @@ class LossFilter::Implementation {
         loss.size.mean_mw - prior_.unmetered_mw,
         std::hypot(loss.size.sigma_mw, line_loss_sigma_share * prior_.load_mw,
                    remote_loss_sigma_share * loss.size.mean_mw)};
-    loss.probability =
-        hidden_loss_weight + (1 - single_plant_share) * compute_probability_below(difference, 0);
+    LossExplanation hidden = loss;
+    hidden.probability = hidden_loss_weight;
+    hidden.is_hidden = true;
+    loss.probability = (1 - single_plant_share) * compute_probability_below(difference, 0);
     LossExplanation plant = loss;
     plant.probability =
         single_plant_share * get_size_range_mw(prior_) * compute_density_per_mw(difference, 0);
     const double gain = std::pow(loss.size.sigma_mw / difference.sigma_mw, 2);
     plant.size = {loss.size.mean_mw - gain * difference.mean_mw,
                   loss.size.sigma_mw * std::sqrt(1 - gain)};
-    return {loss, plant};
+    return {loss, plant, hidden};
   }
 
   static void add_event_sample(ResponseTrack& track, const TrackSample& sample) {
