@@ -1,7 +1,5 @@
 #include "concentrator/decision/cut_planner.hpp"
 
-#include <ranges>
-
 #include "common/protocol/table_orders.hpp"
 #include "concentrator/decision/frequency_need.hpp"
 #include "model/signatures/cut_off_contract.hpp"
@@ -51,7 +49,9 @@ wire::IncidentSummary make_summary(const CutSelection& selection) {
   summary.mutable_round()->set_rank(selection.rank);
   summary.mutable_round()->set_amount_mw(static_cast<float>(selection.expected_mw));
   std::uint32_t previous_index = 0;
-  for (const FeederId feeder : selection.excluded | std::views::take(max_excluded_count)) {
+  for (const FeederId feeder :
+       std::span(selection.excluded)
+           .first(std::min(selection.excluded.size(), max_excluded_count))) {
     summary.add_excluded_feeders(to_index(feeder) -
                                  std::exchange(previous_index, to_index(feeder)));
   }

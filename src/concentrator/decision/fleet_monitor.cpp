@@ -1,7 +1,6 @@
 #include "concentrator/decision/fleet_monitor.hpp"
 
 #include <numeric>
-#include <ranges>
 
 #include "common/protocol/meter_reading.hpp"
 #include "common/protocol/routing.hpp"
@@ -62,7 +61,7 @@ void FleetMonitor::set_model(wire::GridModel model) {
   while (model.units_size() > std::ssize(grid_->units)) {
     model.mutable_units()->RemoveLast();
   }
-  for (const Unit& unit : grid_->units | std::views::drop(model.units_size())) {
+  for (const Unit& unit : std::span(grid_->units).subspan(model.units_size())) {
     wire::ModelUnit& entry = *model.add_units();
     entry.set_droop_pu(static_cast<float>(unit.droop_pu));
     entry.set_servo_time_s(static_cast<float>(unit.servo_time_s));

@@ -1,7 +1,5 @@
 #include "concentrator/estimation/balance_fitter.hpp"
 
-#include <ranges>
-
 namespace zomara {
 namespace {
 
@@ -52,7 +50,8 @@ void BalanceFitter::set_unread_load(SampleIndex index, double unread_mw) {
 bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size_t first_step,
                                    double max_mw) {
   std::vector<Source> sources;
-  for (const PowerStep& step : steps | std::views::drop(first_step)) {
+  for (std::size_t step_index = first_step; step_index < steps.size(); ++step_index) {
+    const PowerStep& step = steps[step_index];
     const double mw = std::clamp(step.size.mean_mw, -max_mw, max_mw);
     if (!step.likely_bus || (step.zone.empty() && !(mw > 0 && mw <= step.supply_mw)) ||
         step.has_trip || step.kind == PowerStep::Kind::fault ||
@@ -192,7 +191,8 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
     }
   }
   std::vector<LevelJump> jumps;
-  for (const PowerStep& step : steps | std::views::drop(first_step)) {
+  for (std::size_t step_index = first_step; step_index < steps.size(); ++step_index) {
+    const PowerStep& step = steps[step_index];
     for (SampleIndex index = std::max(step.before_index + 1, first);
          index <= std::min(step.last_index, newest); ++index) {
       equations[index - first].is_valid = false;

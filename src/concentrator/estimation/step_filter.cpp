@@ -7,7 +7,7 @@ constexpr Eigen::Index error_state = BalanceEquation::term_count;
 constexpr Eigen::Index level_state = error_state + 1;
 constexpr Eigen::Index measured_state_count = level_state + 1;
 
-/// A model error fades in a quarter of a machine's swing.
+/// A model error fades in about half of a machine's swing.
 constexpr double error_retention = 1 - 1.0 / count_samples(300ms);
 
 constexpr double unbounded_sigma_mw = 1e4;

@@ -1,0 +1,215 @@
+// The part of DeficitEstimator that detects steps, and tells losses from faults.
+
+#include "concentrator/estimation/deficit_estimator.hpp"
+
+namespace zomara {
+namespace {
+
+using Kind = PowerStep::Kind;
+
+/// Noise passes this about once in a day of samples.
+constexpr double detection_sigmas = 5.3;
+
+/// A sample with a larger innovation belongs to the step that follows it.
+constexpr double onset_sigmas = 2.5;
+
+/// Three times the step of a tap changer.
+constexpr double min_dip_pu = 0.03;
+
+// The lines' reactances are wrong by up to a third. So the flows give between these shares of a
+// step at its own bus, and up to the last share at any other.
+constexpr double min_flow_share = 0.55;
+constexpr double max_flow_share = 1.6;
+constexpr double max_other_flow_share = 0.5;
+
+// The same errors leave up to these shares of a step and of the grid's load as Mvar.
+constexpr double max_step_mvar_share = 0.18;
+constexpr double max_load_mvar_share = 0.015;
+
+/// The error of a modelled unit's change of Mvar.
+constexpr double model_mvar_error_share = 0.5;
+
+/// Within its jump, the loss of the whole load would lower the mean voltage by at most this much.
+constexpr double max_dip_pu_per_load = 0.4;
+
+/// Falling voltage relieves at most two thirds of a step, and the rotors give the rest.
+constexpr double min_pickup_share = 0.2;
+
+/// A fault has cleared once its bus has regained this share of its dip.
+constexpr double cleared_share = 0.5;
+
+/// Two switchings can add up to a small step, so its own bus must show nearly the resolution.
+constexpr double min_small_flow_share = 0.9;
+
+/// During `step`, in its zone or, if it has none, at any bus.
+double find_lowest_voltage_pu(const BalanceHistory& history, const PowerStep& step) {
+  double lowest_pu = 1;
+  for (SampleIndex index = step.first_index; index <= step.last_index + 1; ++index) {
+    if (const BalanceSample* sample = find_by_index(history, index)) {
+      lowest_pu =
+          std::min(lowest_pu, step.zone.empty() ? sample->voltages_pu.minCoeff()
+                                                : sample->voltages_pu(step.zone).minCoeff());
+    }
+  }
+  return lowest_pu;
+}
+
+}  // namespace
+
+void DeficitEstimator::begin_step(Kind kind, SampleIndex first_index) {
+  const BalanceHistory& history = recorder_.get_history();
+  // The sample before the first can hold a part of the step that is within its noise.
+  const auto after = std::ranges::lower_bound(history, first_index - 1, {}, &BalanceSample::index);
+  SampleIndex before_index = after == history.begin() ? after->index : std::prev(after)->index;
+  if (!steps_.empty()) {
+    before_index = std::max(before_index, steps_.back().last_index + 1);
+    first_index = std::max(first_index, before_index + 1);
+  }
+  const bool follows_fault = std::ranges::any_of(steps_, [&](const PowerStep& step) {
+    return step.kind == Kind::cleared &&
+           first_index - step.last_index < ShedSchedule::lasting_loss_count;
+  });
+  steps_.push_back({.kind = kind,
+                    .before_index = before_index,
+                    .first_index = first_index,
+                    .last_index = first_index + schedule_.jump_count - 2,
+                    .follows_fault = follows_fault});
+}
+
+/// A step shows as innovations of one sign in the newest samples, or as a dip of some voltage.
+bool DeficitEstimator::detect_step() {
+  const BalanceHistory& history = recorder_.get_history();
+  const SampleIndex newest = history.back().index;
+  const std::vector<double>& innovations = result_.fit.innovations;
+  const SampleIndex settled = steps_.empty() ? history.front().index : steps_.back().last_index + 1;
+  const auto max_count =
+      std::min<SampleIndex>({schedule_.jump_count, newest - settled, std::ssize(innovations)});
+  double sum = 0;
+  bool is_detected = false;
+  int onset_age = 0;
+  for (int count = 1; count <= max_count; ++count) {
+    const double innovation = innovations.end()[-count];
+    sum += innovation;
+    is_detected |= std::abs(sum) > detection_sigmas * std::sqrt(count);
+    if (onset_age == count - 2 && std::copysign(1.0, sum) * innovation > onset_sigmas) {
+      ++onset_age;
+    }
+  }
+  for (int age = 1; !is_detected && age <= std::min<SampleIndex>(max_count, 2); ++age) {
+    const BalanceSample* earlier = find_by_index(history, newest - age);
+    const BalanceSample* earliest = find_by_index(history, newest - 2 * age);
+    for (Eigen::Index bus = 0;
+         earlier != nullptr && earliest != nullptr && bus < earlier->voltages_pu.size(); ++bus) {
+      const double decline_pu =
+          std::max(0.0, earliest->voltages_pu[bus] - earlier->voltages_pu[bus]);
+      if (!earlier->is_missing[bus] && !history.back().is_missing[bus] &&
+          earlier->voltages_pu[bus] - history.back().voltages_pu[bus] > min_dip_pu + decline_pu) {
+        is_detected = true;
+        onset_age = age - 1;
+      }
+    }
+  }
+  if (is_detected) {
+    begin_step(Kind::unlocated, newest - onset_age);
+  }
+  return is_detected;
+}
+
+void DeficitEstimator::classify_step(PowerStep& step) {
+  const auto read_residuals = [&] {
+    return compute_residuals(recorder_.get_context(), step.before_index, step.last_index + 1,
+                             get_newest_index());
+  };
+  remove_inferred_trips(step.first_index);
+  std::optional<BusResiduals> residuals = read_residuals();
+  if (!residuals) {
+    return;
+  }
+  step.has_pickup = residuals->pickup_mw > min_pickup_share * step.size.mean_mw;
+  infer_trips(step, *residuals);
+  residuals = step.has_trip ? read_residuals() : residuals;
+  double moved_mw = std::abs(step.size.mean_mw);
+  double unknown_mvar = model_mvar_error_share * residuals->modelled_mvar;
+  for (const TrippedUnit& trip : trips_) {
+    if (trip.index > step.before_index - schedule_.jump_count) {
+      moved_mw += std::abs(trip.output.mean_mw);
+      unknown_mvar += trip.is_inferred ? grid_->units[trip.unit].rating_mva / 4 : 0;
+    }
+  }
+  Eigen::Index bus = 0;
+  const double load_mw = swing_model_->get_load_mw();
+  const bool absorbs_mvar =
+      residuals->drawn_mva.imag().maxCoeff(&bus) >
+      max_step_mvar_share * moved_mw + max_load_mvar_share * load_mw + unknown_mvar;
+  // On a small grid, a fault lowers every voltage alike.
+  const Trace& means = get_trace().get_means();
+  const bool has_dip = means.get_point(step.before_index).voltage_pu -
+                           means.get_point(step.last_index + 1).voltage_pu >
+                       min_dip_pu + max_dip_pu_per_load * moved_mw / load_mw;
+  if (step.kind != Kind::cleared && (absorbs_mvar || has_dip)) {
+    return begin_fault(residuals->list_zone(bus));
+  }
+  const double size_mw = std::abs(step.size.mean_mw);
+  Eigen::VectorXd flows_mw = std::copysign(1.0, step.size.mean_mw) * residuals->drawn_mva.real();
+  const double flow_mw = flows_mw.maxCoeff(&bus);
+  flows_mw[bus] = 0;
+  const bool is_located =
+      flow_mw > min_flow_share * size_mw &&
+      (flow_mw > min_small_flow_share * get_resolution_mw() || size_mw < get_resolution_mw()) &&
+      flow_mw < max_flow_share * size_mw &&
+      flows_mw.maxCoeff() < max_other_flow_share * (flow_mw + moved_mw - size_mw);
+  if (flow_mw > min_flow_share / 2 * size_mw) {
+    step.likely_bus = bus;
+  }
+  step.may_be_trip = false;
+  for (std::size_t unit = 0; is_located && unit < grid_->units.size(); ++unit) {
+    step.may_be_trip |= std::cmp_equal(residuals->zones[to_index(grid_->units[unit].bus)], bus) &&
+                        !recorder_.get_units().is_metered(recorder_.get_history().back(), unit);
+  }
+  step.zone = is_located ? residuals->list_zone(bus) : std::vector<std::size_t>();
+  if (step.kind != Kind::cleared) {
+    step.kind = is_located ? Kind::located : Kind::unlocated;
+  }
+  step.may_return = find_lowest_voltage_pu(recorder_.get_history(), step) < fault_voltage_ratio;
+}
+
+/// The newest step is a fault in `zone`. It may have spoiled the few samples of the step before.
+void DeficitEstimator::begin_fault(std::vector<std::size_t> zone) {
+  remove_inferred_trips(steps_.back().first_index);
+  if (steps_.size() > 1 &&
+      steps_.back().before_index - steps_.end()[-2].last_index < schedule_.jump_count) {
+    steps_.pop_back();
+  }
+  steps_.back().kind = Kind::fault;
+  steps_.back().follows_fault = true;
+  steps_.back().last_index = get_newest_index();
+  steps_.back().zone.clear();
+  fault_zone_ = std::move(zone);
+}
+
+/// Extends the fault's step until its clearing has left the phasor filter.
+void DeficitEstimator::track_fault(PowerStep& step) {
+  const BalanceHistory& history = recorder_.get_history();
+  const BalanceSample& newest = history.back();
+  const auto get_voltage_pu = [&](SampleIndex index) {
+    const BalanceSample* sample = find_by_index(history, index);
+    double voltage_pu = sample == nullptr ? 0 : std::numeric_limits<double>::max();
+    for (const std::size_t bus : fault_zone_) {
+      voltage_pu = sample == nullptr
+                       ? 0
+                       : std::min(voltage_pu, sample->voltages_pu[static_cast<Eigen::Index>(bus)]);
+    }
+    return voltage_pu;
+  };
+  const double earlier_pu = get_voltage_pu(newest.index - 2);
+  const double rise_pu = get_voltage_pu(newest.index) - earlier_pu;
+  const double dip_pu = get_voltage_pu(step.before_index) - earlier_pu;
+  step.last_index = newest.index;
+  if ((rise_pu > min_dip_pu / 2 && rise_pu > cleared_share * dip_pu) ||
+      newest.index - step.first_index > ShedSchedule::max_fault_count) {
+    step.kind = Kind::cleared;
+    step.last_index = newest.index + schedule_.jump_count - 2;
+  }
+}
+
+}  // namespace zomara
