@@ -50,25 +50,74 @@ std::map<Path, std::string> study_to_files(const Scenario& scenario) {
   return files;
 }
 
-class ScenarioFile : public testing::TestWithParam<Path> {};
+/// `basic` has neither `unit_meters` nor `backup_trip`, and `full` has both.
+enum class Wiring : std::uint8_t { basic, full };
+
+Scenario set_wiring(Wiring wiring, Scenario scenario) {
+  scenario.options.unit_meters = scenario.options.backup_trip = wiring == Wiring::full;
+  return scenario;
+}
+
+std::string format_wiring(Wiring wiring) { return wiring == Wiring::full ? "full" : "basic"; }
+
+using WiredFile = std::pair<Path, Wiring>;
+
+/// A sanitized study is several times slower, so such a build runs the full wiring for only a
+/// sample of the files.
+std::vector<WiredFile> list_wired_files(const std::set<Path>& paths) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  constexpr std::size_t full_wiring_stride = 16;
+#else
+  constexpr std::size_t full_wiring_stride = 1;
+#endif
+  std::vector<WiredFile> files;
+  for (std::size_t index = 0; const Path& path : paths) {
+    files.emplace_back(path, Wiring::basic);
+    if (index++ % full_wiring_stride == 0) {
+      files.emplace_back(path, Wiring::full);
+    }
+  }
+  return files;
+}
+
+class ScenarioFile : public testing::TestWithParam<WiredFile> {
+ protected:
+  static Scenario load_wired_scenario() {
+    return set_wiring(GetParam().second, load_scenario(GetParam().first));
+  }
+};
 
 TEST_P(ScenarioFile, HoldsEveryPromise) {
-  const Verdict verdict = judge_study(load_scenario(GetParam()));
+  const Verdict verdict = judge_study(load_wired_scenario());
   EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
 }
 
-std::string format_test_name(const testing::TestParamInfo<Path>& info) {
-  std::string name = info.param.stem();
+std::string format_test_name(const testing::TestParamInfo<WiredFile>& info) {
+  std::string name = info.param.first.stem();
   std::ranges::replace(name, '-', '_');
-  return name;
+  return name + "_" + format_wiring(info.param.second);
 }
 
-INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile, testing::ValuesIn(list_scenario_files()),
+INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile,
+                         testing::ValuesIn(list_wired_files(list_scenario_files())),
                          format_test_name);
 
-/// Each of these files shows an open bug, whose kind of violation its comment `expected_failure`
-/// names. A fix moves its file to tests/sim/study/scenarios.
+/// Each of these files shows an open bug, whose kinds of violation its comments `expected_failure`
+/// name. Where the full wiring differs, comments `expected_with_full_wiring` name its kinds, or
+/// `none` if it holds every promise. A fix moves its file to tests/sim/study/scenarios.
 using KnownFailure = ScenarioFile;
+
+std::set<std::string> read_comment_values(const Scenario& scenario, const std::string& key) {
+  const std::string prefix = "# " + key + ": ";
+  std::set<std::string> values;
+  std::istringstream text(scenario.text);
+  for (std::string line; std::getline(text, line);) {
+    if (line.starts_with(prefix)) {
+      values.insert(line.substr(prefix.size()));
+    }
+  }
+  return values;
+}
 
 bool has_each_kind(const Verdict& verdict, const std::set<std::string>& kinds) {
   return std::ranges::all_of(kinds, [&](const std::string& kind) {
@@ -94,17 +143,18 @@ std::string describe_shifted_studies(Scenario scenario, const std::set<std::stri
 }
 
 TEST_P(KnownFailure, ShowsItsExpectedFailure) {
-  const Scenario scenario = load_scenario(GetParam());
+  const Scenario scenario = load_wired_scenario();
   const Verdict verdict = judge_study(scenario);
-  constexpr std::string_view prefix = "# expected_failure: ";
-  std::set<std::string> expected_kinds;
-  std::istringstream text(scenario.text);
-  for (std::string line; std::getline(text, line);) {
-    if (line.starts_with(prefix)) {
-      expected_kinds.insert(line.substr(prefix.size()));
-    }
-  }
+  std::set<std::string> expected_kinds = read_comment_values(scenario, "expected_failure");
   ASSERT_FALSE(expected_kinds.empty()) << format_verdict(verdict);
+  if (const auto kinds = read_comment_values(scenario, "expected_with_full_wiring");
+      GetParam().second == Wiring::full && !kinds.empty()) {
+    expected_kinds = kinds;
+  }
+  if (expected_kinds.contains("none")) {
+    EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+    return;
+  }
   EXPECT_TRUE(has_each_kind(verdict, expected_kinds))
       << "the expected failure no longer occurs, and "
       << describe_shifted_studies(scenario, expected_kinds) << format_verdict(verdict);
@@ -112,9 +162,10 @@ TEST_P(KnownFailure, ShowsItsExpectedFailure) {
       << format_verdict(verdict);
 }
 
-INSTANTIATE_TEST_SUITE_P(Study, KnownFailure,
-                         testing::ValuesIn(list_scenario_files({"tests/sim/study/known_failures"})),
-                         format_test_name);
+INSTANTIATE_TEST_SUITE_P(
+    Study, KnownFailure,
+    testing::ValuesIn(list_wired_files(list_scenario_files({"tests/sim/study/known_failures"}))),
+    format_test_name);
 
 TEST(Study, ScenarioFilesCoverEveryEventType) {
   std::set<std::string_view> types;
