@@ -31,7 +31,8 @@ struct SystemOptions {
   bool unit_meters = true;
 
   /// A relay can trip every breaker of its substation, and has a station bus to its neighbours.
-  bool backup_trip = false;
+  /// With real devices it is off unless set, because it changes which relays can open a feeder.
+  bool backup_trip = true;
 
   /// The baseline schemes open only a relay's own breaker.
   bool has_backup_trip() const { return backup_trip && scheme == Scheme::adaptive; }
