@@ -105,7 +105,8 @@ class DeploymentReader {
     deployment_.relay_count = root_.get_integer("relay_count", {row_count, max_feeder_count}, 0);
     deployment_.grid =
         std::make_shared<Grid>(load_grid(deployment_.grid_directory, deployment_.relay_count));
-    deployment_.options = read_system_options(root_);
+    deployment_.options = read_system_options(
+        root_, point_map_path_.empty() ? BackupTripDefault::on : BackupTripDefault::off);
     const std::vector<Dispatch>& dispatches = deployment_.grid->dispatches;
     deployment_.dispatch = root_.get_string("dispatch", dispatches.front().name);
     if (!find_by_name<std::size_t>(dispatches, deployment_.dispatch)) {

@@ -27,7 +27,7 @@ struct TestFleet {
   };
 
   explicit TestFleet(std::size_t relay_count = 0, std::uint32_t concentrator_count = 3,
-                     const SystemOptions& options = {})
+                     const SystemOptions& options = {.backup_trip = false})
       : grid(load_grid({}, relay_count)), relays(grid.feeders.size()) {
     for (std::uint32_t index = 0; index < concentrator_count; ++index) {
       rosters.emplace_back(grid, options, index, concentrator_count);

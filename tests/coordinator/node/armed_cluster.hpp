@@ -9,7 +9,7 @@ namespace zomara {
 
 /// A fixture whose cluster has just sent its first table.
 struct ArmedCluster : testing::Test, TestCluster {
-  ArmedCluster() { run_until_table(); }
+  ArmedCluster() : TestCluster(make_small_grid(), {.backup_trip = false}) { run_until_table(); }
 
   /// Afterward the leader knows only what the store holds and what it hears from now on.
   void restart_all_nodes() {

@@ -27,7 +27,7 @@ TEST(RelayUpgrade, KeepsAProtectionAndTheCommittedCounts) {
 TEST(RelayUpgrade, SendsAnUnacknowledgedOpeningUnchanged) {
   const DiskContents disk = read_released_database("relay-36");
   DiskWriter writer;
-  BreakerLog log(FeederId{36}, FeederId{36}, 0s, disk, writer);
+  BreakerLog log(FeederId{36}, FeederId{36}, BreakerOperation::open, 0s, disk, writer);
   std::optional<DiskWrite> write;
   writer.start_write(MonotonicTime(1s), write);
   writer.complete_write(MonotonicTime(1s), true);

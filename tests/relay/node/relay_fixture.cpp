@@ -9,6 +9,7 @@ namespace zomara {
 
 RelayFixture::RelayFixture() {
   config = {.feeder = FeederId{own_feeder}, .fallback_hz = 48.7, .fallback_delay_s = 0.1};
+  config.options.backup_trip = false;
   for (std::size_t index = 0; index < breakers.size(); ++index) {
     config.substation_feeders.push_back(to_id<FeederId>(first_feeder + index));
   }
