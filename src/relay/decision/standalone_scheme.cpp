@@ -480,9 +480,7 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
       weight = std::clamp((quartile_mw - surplus_mw) / urgent_mw - changed_grid_urgency,
                           std::min(tabled, 1.0), 1.0);
     }
-    // With backup trip, a failed relay leaves no feeder closed.
-    const double fast_ratio = options_.backup_trip ? slow_loss_ratio : blackout_ratio;
-    const double ratio = std::lerp(slow_ratio, fast_ratio, is_partly_shed ? 0 : weight);
+    const double ratio = std::lerp(slow_ratio, blackout_ratio, is_partly_shed ? 0 : weight);
     // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
     mw = std::max(mw, (ratio * quartile_mw - get_credit_mw(header)) / load_ratio);
   }
