@@ -12,6 +12,7 @@ RelayNetwork::RelayNetwork(const NodeConfig& config, GridTime start_time)
       broadcast_stamps_{start_time, start_time},
       self_(config.self.id),
       reports_use_control_channel_(config.options.naive_shared_queue),
+      reports_are_basic_(!config.options.backup_trip && !config.options.measured_decision),
       conditions_(config),
       broadcast_link_(to_index(generate_boot_id()), broadcast_overflow_counter_),
       reports_(config, Channel::report, start_time, {.receive_batch_size = 1}),
@@ -40,7 +41,11 @@ void RelayNetwork::send_report(Now now, NodeId destination, const Report& report
   const auto copy_count = static_cast<std::size_t>(copy_credit_);
   copy_credit_ -= static_cast<double>(copy_count);
 
-  const EncodedReport encoded = encode_report(report);
+  EncodedReport full_bytes;
+  BasicEncodedReport basic_bytes;
+  const std::string_view encoded = reports_are_basic_
+                                       ? view_bytes(basic_bytes = encode_basic_report(report))
+                                       : view_bytes(full_bytes = encode_report(report));
   if (reports_use_control_channel_) {
     const auto message = std::make_shared<wire::Message>();
     message->set_report(encoded.data(), encoded.size());
@@ -48,7 +53,7 @@ void RelayNetwork::send_report(Now now, NodeId destination, const Report& report
     return send_messages(now, outbox);
   }
   for (std::size_t copy = 0; copy < copy_count; ++copy) {
-    reports_.queue_payload(now, destination, view_bytes(encoded));
+    reports_.queue_payload(now, destination, encoded);
   }
   reports_.flush_payloads(now);
 }

@@ -60,6 +60,7 @@ class RelayNetwork {
   NodeId self_;
   bool has_urgent_envelope_ = false;
   bool reports_use_control_channel_;
+  bool reports_are_basic_;  ///< No node reads the masks, so a rolling update loses no report.
   double copy_credit_ = 0;  ///< The fraction of a report left over from a storm factor.
   LinkConditions conditions_;
   EventCounter broadcast_overflow_counter_;

@@ -7,6 +7,7 @@ namespace zomara {
 namespace {
 
 constexpr std::uint8_t report_format_version = 3;
+constexpr std::uint8_t basic_format_version = 2;
 
 constexpr std::uint8_t adaptive_flag = 1;
 constexpr std::uint8_t breaker_known_flag = 2;
@@ -80,14 +81,25 @@ EncodedReport encode_report(const Report& report) {
   });
 }
 
+BasicEncodedReport encode_basic_report(const Report& report) {
+  auto packed = std::bit_cast<PackedReport>(encode_report(report));
+  packed.format_version = basic_format_version;
+  packed.flags &= ~connected_flag;
+  BasicEncodedReport bytes;
+  std::memcpy(bytes.data(), &packed, bytes.size());
+  return bytes;
+}
+
 std::optional<Report> decode_report(std::string_view bytes) {
   PackedReport packed{};
-  if (bytes.size() != sizeof packed) {
+  const bool is_basic = bytes.size() == sizeof(BasicEncodedReport);
+  if (!is_basic && bytes.size() != sizeof packed) {
     return std::nullopt;
   }
-  std::memcpy(&packed, bytes.data(), sizeof packed);
-  if (packed.format_version != report_format_version || (packed.flags & ~all_flags) != 0 ||
-      packed.readiness > Readiness::switched) {
+  std::memcpy(&packed, bytes.data(), bytes.size());
+  packed.flags |= is_basic && packed.readiness == Readiness::connected ? connected_flag : 0;
+  if (packed.format_version != (is_basic ? basic_format_version : report_format_version) ||
+      (packed.flags & ~all_flags) != 0 || packed.readiness > Readiness::switched) {
     return std::nullopt;
   }
   Report report{

@@ -86,7 +86,14 @@ using EncodedReport = std::array<char, encoded_report_size>;
 
 EncodedReport encode_report(const Report& report);
 
-/// Returns nothing for a wrong size, an unknown format version or an unknown flag.
+/// The format of release 0.2.0, whose concentrators accept no other. It omits `operable_breakers`
+/// and `commanded_breakers`, and `is_connected` unless `readiness` shows it.
+using BasicEncodedReport = std::array<char, encoded_report_size - 2 * sizeof(std::uint64_t)>;
+
+BasicEncodedReport encode_basic_report(const Report& report);
+
+/// Takes either format. Returns nothing for a wrong size, an unknown format version or an unknown
+/// flag.
 std::optional<Report> decode_report(std::string_view bytes);
 
 }  // namespace zomara

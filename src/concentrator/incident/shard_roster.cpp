@@ -210,8 +210,15 @@ void ShardRoster::update_readiness(GridTime now, const Report& report, Readiness
 
 void ShardRoster::update_substation_readiness(GridTime now, const Report& report,
                                               Station& station) {
+  // A relay that does not have `backup_trip` yet sends no masks.
+  ProtectionStatus status = report.protection;
+  const std::uint64_t own_bit = std::uint64_t{1} << (*grid_)[report.feeder].breaker_index;
+  status.commanded_breakers |= status.readiness == Readiness::opening ? own_bit : 0;
+  status.operable_breakers |=
+      status.readiness == Readiness::ready || status.readiness == Readiness::connected ? own_bit
+                                                                                       : 0;
   const std::uint64_t renewed_breakers =
-      station.coverage.add_report(to_sample_index(report.sample_time), report.protection);
+      station.coverage.add_report(to_sample_index(report.sample_time), status);
   const std::size_t count = (*grid_)[station.id].feeders.size();
   for (std::uint32_t breaker = 0; breaker < count; ++breaker) {
     Relay& relay = relays_[station.first_relay + breaker];

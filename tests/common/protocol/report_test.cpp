@@ -34,6 +34,16 @@ TEST(ReportTest, RoundTripsEveryField) {
   EXPECT_EQ(decode_report(encode_to_string(report)), report);
 }
 
+TEST(ReportTest, BasicFormatHasTheSizeVersionAndFlagsOfRelease020) {
+  Report report{.feeder = FeederId{5}, .protection = {14, Readiness::connected, true, 3, 4, true}};
+  const BasicEncodedReport bytes = encode_basic_report(report);
+  const std::string text(bytes.begin(), bytes.end());
+  EXPECT_EQ(text.size(), 78);
+  EXPECT_EQ(text.substr(0, 2), "\x02\x10");
+  report.protection.operable_breakers = report.protection.commanded_breakers = 0;
+  EXPECT_EQ(decode_report(text), report);
+}
+
 TEST(ReportTest, RejectsWrongSizeVersionAndFlags) {
   const std::string bytes = encode_to_string({});
   EXPECT_FALSE(decode_report(bytes.substr(0, bytes.size() - 1)));
