@@ -103,8 +103,8 @@ INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile,
                          format_test_name);
 
 /// Each of these files shows an open bug, whose kinds of violation its comments `expected_failure`
-/// name. Where the full wiring differs, comments `expected_with_full_wiring` name its kinds, or
-/// `none` if it holds every promise. A fix moves its file to tests/sim/study/scenarios.
+/// name. Where the full wiring differs, comments `expected_with_full_wiring` name its kinds. A
+/// wiring with `none` holds every promise. A fix moves its file to tests/sim/study/scenarios.
 using KnownFailure = ScenarioFile;
 
 std::set<std::string> read_comment_values(const Scenario& scenario, const std::string& key) {
@@ -195,8 +195,10 @@ TEST(Study, RestoreIsRefusedEarlyAndClosesBreakersLater) {
 }
 
 TEST(Study, RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline) {
-  const Verdict verdict = judge_study(load_source_scenario(
-      "tests/sim/study/known_failures/cheapest-cut-off-relay-stays-closed.toml"));
+  const Verdict verdict = judge_study(
+      set_wiring(Wiring::basic,
+                 load_source_scenario(
+                     "tests/sim/study/known_failures/cheapest-cut-off-relay-stays-closed.toml")));
   const IncidentSummary& incident = verdict.incidents.at(0);
   EXPECT_NEAR(incident.shed_mw, incident.deficit_mw, 0.1 * incident.deficit_mw);
 }
@@ -283,12 +285,15 @@ Verdict study_cut_off_large_feeder(int seed, double trip_s, double output_mw) {
   std::filesystem::copy(ZOMARA_SOURCE_DIRECTORY "/data/zomara", directory.get_path());
   std::ofstream(directory.get_path() / "feeders.csv", std::ios::app)
       << "Works,S03,15,1,industrial,0,true\n";
-  return judge_study(parse_scenario(
-      fmt::format("seed = {}\ngrid = '.'\ndispatch = 'day'\nduration_s = 16\noutput_mw.G04 = {}\n"
-                  "event = [{{at_s = 4.14, type = 'isolate', relays = 'feeder:Works'}},\n"
-                  "         {{at_s = {}, type = 'unit_trip', unit = 'G04'}}]",
-                  seed, output_mw, trip_s),
-      directory.get_path() / "case.toml"));
+  return judge_study(set_wiring(
+      Wiring::basic,
+      parse_scenario(
+          fmt::format(
+              "seed = {}\ngrid = '.'\ndispatch = 'day'\nduration_s = 16\noutput_mw.G04 = {}\n"
+              "event = [{{at_s = 4.14, type = 'isolate', relays = 'feeder:Works'}},\n"
+              "         {{at_s = {}, type = 'unit_trip', unit = 'G04'}}]",
+              seed, output_mw, trip_s),
+          directory.get_path() / "case.toml")));
 }
 
 // The relay gives a tenth of the probability to G03, at 85 MW.
