@@ -194,11 +194,25 @@ TEST(Study, RestoreIsRefusedEarlyAndClosesBreakersLater) {
   EXPECT_EQ(record.breakers.back().operation, BreakerOperation::close);
 }
 
+/// `name` is a file of tests/sim/study/scenarios.
+Verdict study_with_meters_and_no_backup_trip(const std::string& name) {
+  Scenario scenario = load_source_scenario("tests/sim/study/scenarios/" + name);
+  scenario.options.backup_trip = false;
+  return judge_study(scenario);
+}
+
+TEST(KnownIssueStudy, CutOffRelaysErrWithMetersAndNoBackupTrip) {
+  EXPECT_TRUE(has_each_kind(
+      study_with_meters_and_no_backup_trip("cheapest-cut-off-relay-stays-closed.toml"),
+      {"no_local_action"}));
+  EXPECT_TRUE(has_each_kind(
+      study_with_meters_and_no_backup_trip("cut-off-relays-oversize-trip-after-load-drop.toml"),
+      {"over_shed"}));
+}
+
 TEST(Study, RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline) {
-  const Verdict verdict = judge_study(
-      set_wiring(Wiring::basic,
-                 load_source_scenario(
-                     "tests/sim/study/known_failures/cheapest-cut-off-relay-stays-closed.toml")));
+  const Verdict verdict =
+      study_with_meters_and_no_backup_trip("cheapest-cut-off-relay-stays-closed.toml");
   const IncidentSummary& incident = verdict.incidents.at(0);
   EXPECT_NEAR(incident.shed_mw, incident.deficit_mw, 0.1 * incident.deficit_mw);
 }
