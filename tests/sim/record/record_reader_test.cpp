@@ -32,11 +32,15 @@ RunRecord make_record() {
       .log = {{second_feeder, 1, 1.8, 19.5, ReportedReason{"top_up", "North, A", 19, 3, 4.5, 1}},
               {first_feeder, 2, 1.9}},
       .views = {{2, 2.1, true, 1.9, {second_feeder}, {first_feeder}}, {3, 3.5, false}},
-      .commands = {{"restore", 4, 5}, {"restore", 6, 7, false, "no_headroom"}}};
+      .commands = {{"restore", 4, 5}, {"restore", 6, 7, false, "no_headroom"}},
+      .islands = {{2, 0, {BusId{0}, BusId{2}}, true, -12.5, -12},
+                  {2, 1, {BusId{1}}, false, 12, 11}},
+      .island_frequency = {{0, {2.02, 50.1, 50, 50.2, 400, 30}}, {1, {2.02}}}};
 }
 
 struct RecordReaderTest : testing::Test {
   RecordReaderTest() {
+    grid.buses = {{.name = "S1"}, {.name = "S2, north"}, {.name = "S3"}};
     grid.substations = {{"S1"}};
     grid.feeders = {{.name = "F1"}, {.name = "Mill, east"}};
     write_record(directory.get_path(), make_record(), grid);
@@ -51,6 +55,13 @@ struct RecordReaderTest : testing::Test {
   TemporaryDirectory directory;
   Grid grid;
 };
+
+TEST_F(RecordReaderTest, ReadsRecordWithoutIslandFiles) {
+  EXPECT_EQ(load_record().islands.size(), 2);
+  remove(directory / "islands.csv");
+  remove(directory / "island_frequency.csv");
+  EXPECT_TRUE(load_record().islands.empty());
+}
 
 TEST_F(RecordReaderTest, PreservesEveryValue) {
   const TemporaryDirectory copy;
