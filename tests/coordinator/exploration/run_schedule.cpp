@@ -247,24 +247,30 @@ class Run : TestCluster {
       return;
     }
     store.apply_request({.puts = {{loss_mark_key, std::to_string(to_nanoseconds(now.grid))}}});
+    std::vector<std::size_t> indexes;
     for (const ClientCommand& client : std::vector(commands_)) {
       if (client.is_accepted() && (client.event == Event::tag_0 || client.event == Event::tag_1)) {
+        indexes.push_back(commands_.size());
         add_command(client.event, client.command.action);
       }
     }
-    acknowledge_rollback();
+    acknowledge_rollback(indexes);
   }
 
-  void acknowledge_rollback() {
-    const bool is_ready =
-        find_leader_index() && std::ranges::all_of(commands_, [](const auto& client) {
-          return client.answer || (client.event != Event::tag_0 && client.event != Event::tag_1);
-        });
-    if (is_ready) {
-      add_command(Event::store_rolls_back, AlarmAcknowledgement{"store_rolled_back"});
-    } else {
-      call_after(100ms, [this] { acknowledge_rollback(); });
+  /// Waits until the tags at `indexes` of `commands_` are accepted. One is refused while an order
+  /// of the backup is unread.
+  void acknowledge_rollback(std::vector<std::size_t> indexes) {
+    std::erase_if(indexes, [&](std::size_t index) { return commands_[index].is_accepted(); });
+    if (indexes.empty() && find_leader_index()) {
+      return add_command(Event::store_rolls_back, AlarmAcknowledgement{"store_rolled_back"});
     }
+    for (std::size_t& index : indexes) {
+      if (const ClientCommand client = commands_[index]; client.answer) {
+        index = commands_.size();
+        add_command(client.event, client.command.action);
+      }
+    }
+    call_after(100ms, [this, indexes] { acknowledge_rollback(indexes); });
   }
 
   void pause_leader() {

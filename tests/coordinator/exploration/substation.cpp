@@ -1,5 +1,7 @@
 #include "coordinator/exploration/substation.hpp"
 
+#include <algorithm>
+
 #include "relay/log/disk_writer.hpp"
 
 namespace zomara::exploration {
@@ -69,7 +71,10 @@ void ExploredSubstation::move_breaker(std::uint32_t feeder, wire::OpeningCause c
 }
 
 void ExploredSubstation::operate_locally(std::uint32_t feeder, bool is_open, GridTime time) {
-  if (breakers_[feeder].is_open != is_open && !bays_[feeder].movement_time) {
+  const bool has_just_moved = std::ranges::any_of(operations_, [&](const Operation& operation) {
+    return operation.feeder == feeder && operation.time == time;
+  });
+  if (breakers_[feeder].is_open != is_open && !bays_[feeder].movement_time && !has_just_moved) {
     move_breaker(feeder, wire::CAUSE_EXTERNAL, time);
   }
 }
