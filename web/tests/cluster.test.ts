@@ -219,6 +219,9 @@ async function checkRestore(page: Page, standIn: StandIn) {
   await expectText(getGroup(page, "Progress"), "Restore aborted");
   expect(readStatus(standIn).fleet.open_count).toBeLessThan(openCount);
   await expectText(openFeeders.getByRole("row", { name: firstFeeder }), "tagged");
+  await selectPage(page, "Log");
+  await expectText(getPanel(page, "Closings"), /F\d+\s+S\d+\s+operator.*\d s/s);
+  await saveScreenshot(page, "closings");
 }
 
 /** The paused leader is also the coordinator that served the page. */

@@ -8,13 +8,20 @@ import { buildDirectory } from "./browser";
 
 const program = `${buildDirectory}/zomara`;
 
+/** Returns an empty string for a process that has exited since it was listed. */
+function readCommandLine(processId: string) {
+  try {
+    return readFileSync(`/proc/${processId}/cmdline`, "utf8");
+  } catch {
+    return "";
+  }
+}
+
 function findChildProcess(parentId: number, argument: string) {
   const childIds = readdirSync(`/proc/${parentId}/task`).flatMap((thread) =>
     readFileSync(`/proc/${parentId}/task/${thread}/children`, "utf8").split(" ").filter(Boolean),
   );
-  const childId = childIds.find((id) =>
-    readFileSync(`/proc/${id}/cmdline`, "utf8").includes(argument),
-  );
+  const childId = childIds.find((id) => readCommandLine(id).includes(argument));
   if (!childId) throw new Error(`Process ${parentId} has no child with argument ${argument}.`);
   return Number(childId);
 }

@@ -23,7 +23,7 @@ const logTable: TableProps<LogEntry> = {
       renderCell: renderUnlessLost("opened_s", (entry) => formatTime(entry.opened_s, "ms")),
     },
     { title: "Feeder", renderCell: (entry) => entry.feeder },
-    { title: "Substation", renderCell: (entry) => entry.substation },
+    { title: "Substation", width: "7em", renderCell: (entry) => entry.substation },
     {
       title: "Cause",
       renderCell: renderUnlessLost("cause", (entry) => (
