@@ -98,8 +98,8 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
       .self = read_peer(root),
       .server_counts = {read_count("concentrator_count"), read_count("coordinator_count"),
                         read_count("store_count")},
-      // An update of the programs alone must not turn it on for a file of an earlier release.
-      .options = read_system_options(root, BackupTripDefault::off),
+      // An update of the programs alone must not turn wiring on for an earlier release's file.
+      .options = read_system_options(root, WiringDefault::off),
       .data_directory = read_path_field(root, "data_directory", path),
       .runtime_directory = root.get_string("runtime_directory"),
       .has_fault_injection = root.get_boolean("fault_injection"),
@@ -157,7 +157,7 @@ std::string format_node_config(const NodeConfig& config, const std::filesystem::
     text += format_nodes_field("link_relays", config.link_relays);
     text += fmt::format("max_terminal_mva = {}\n", config.max_terminal_mva);
   }
-  text += format_system_options(config.options, BackupTripDefault::off);
+  text += format_system_options(config.options, WiringDefault::off);
   for (const Account& account : config.accounts) {
     text += "\n[[account]]\n" + format_string_field("name", account.name) +
             format_string_field("role", account_role_names.at(to_index(account.role))) +

@@ -95,10 +95,10 @@ double read_grid_nominal_hz(const std::filesystem::path& grid_directory) {
              : read_nominal_hz(TomlTable::load(path).get_table("system"));
 }
 
-SystemOptions read_system_options(const TomlTable& root, BackupTripDefault backup_trip) {
+SystemOptions read_system_options(const TomlTable& root, WiringDefault wiring) {
   const TomlTable table = root.get_table("system");
   SystemOptions options = make_default_options(read_nominal_hz(table));
-  options.backup_trip = backup_trip == BackupTripDefault::on;
+  options.unit_meters = options.backup_trip = wiring == WiringDefault::on;
   options.scheme = to_id<Scheme>(root.get_choice("scheme", scheme_names, 0));
   visit_options(options, [&]<typename Value>(std::string_view key, Value& value) {
     if constexpr (std::is_same_v<Value, bool>) {
@@ -114,11 +114,11 @@ SystemOptions read_system_options(const TomlTable& root, BackupTripDefault backu
   return options;
 }
 
-std::string format_system_options(const SystemOptions& options, BackupTripDefault backup_trip) {
+std::string format_system_options(const SystemOptions& options, WiringDefault wiring) {
   const std::vector<std::string> lines = format_assignments(options);
   SystemOptions defaults = make_default_options(options.nominal_hz);
   defaults.nominal_hz = SystemOptions().nominal_hz;
-  defaults.backup_trip = backup_trip == BackupTripDefault::on;
+  defaults.unit_meters = defaults.backup_trip = wiring == WiringDefault::on;
   const std::vector<std::string> default_lines = format_assignments(defaults);
   std::string changes;
   for (std::size_t index = 0; index < lines.size(); ++index) {

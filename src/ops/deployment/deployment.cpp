@@ -106,7 +106,7 @@ class DeploymentReader {
     deployment_.grid =
         std::make_shared<Grid>(load_grid(deployment_.grid_directory, deployment_.relay_count));
     deployment_.options = read_system_options(
-        root_, point_map_path_.empty() ? BackupTripDefault::on : BackupTripDefault::off);
+        root_, point_map_path_.empty() ? WiringDefault::on : WiringDefault::off);
     const std::vector<Dispatch>& dispatches = deployment_.grid->dispatches;
     deployment_.dispatch = root_.get_string("dispatch", dispatches.front().name);
     if (!find_by_name<std::size_t>(dispatches, deployment_.dispatch)) {
@@ -279,8 +279,8 @@ class DeploymentReader {
         host.nodes.push_back({Role::bus, lane * std::uint32_t{max_host_count} + host.index});
       }
       // Meters take the last ports, so every other node has the same port with and without them.
-      std::ranges::stable_partition(host.nodes,
-                                    [](NodeId node) { return node.role != Role::meter; });
+      std::stable_partition(host.nodes.begin(), host.nodes.end(),
+                            [](NodeId node) { return node.role != Role::meter; });
     }
   }
 
@@ -299,11 +299,13 @@ class DeploymentReader {
     }
     deployment_.point_map = read_file(point_map_path_);
     PointRows rows{parse_point_map(deployment_.point_map, point_map_path_, *deployment_.grid)};
-    if (!unit_point_map_path_.empty() && options.unit_meters) {
+    if (!unit_point_map_path_.empty() &&
+        root_.get_table("system").get_boolean("unit_meters", true)) {
       deployment_.unit_point_map = read_file(unit_point_map_path_);
       rows.units =
           parse_unit_point_map(deployment_.unit_point_map, unit_point_map_path_, *deployment_.grid);
     }
+    options.unit_meters = !rows.units.empty();
     for (const UnitPoints& row : rows.units) {
       add_meter(row.unit);
     }

@@ -37,12 +37,14 @@ TEST_F(DeviceDeploymentTest, OnlyAMappedUnitHasAMeter) {
       "unit,stream,mw_channel,mvar_channel,status_channel\nEngines,tcp://192.0.2.9:4712/1,P,Q,S\n");
   const Deployment deployment = load_deployment(path);
   EXPECT_EQ(deployment.count_nodes(Role::meter), 1);
+  EXPECT_TRUE(deployment.options.unit_meters);
   EXPECT_THAT(deployment.find_host("bay")->nodes, testing::Contains(NodeId{Role::meter, 3}));
   std::string text = read_file(path);
   write_file(path, std::string(text).insert(text.find("nominal_hz"), "unit_meters = false\n"));
   EXPECT_EQ(load_deployment(path).count_nodes(Role::meter), 0);
   write_file(path, text.insert(text.find("\nunit_points") + 1, "#"));
   EXPECT_EQ(load_deployment(path).count_nodes(Role::meter), 0);
+  EXPECT_FALSE(load_deployment(path).options.unit_meters);
 }
 
 TEST_F(DeviceDeploymentTest, RefusesTheSimulatedPlantAndFaultInjection) {

@@ -56,6 +56,13 @@ TEST_F(MeterDeploymentTest, MeterRunsOnHostThatNamesItsBusWithTwoLanes) {
   }
 }
 
+TEST_F(MeterDeploymentTest, NodeFileOfEarlierReleaseHasNoMeters) {
+  EXPECT_TRUE(load_node("field", {Role::relay, 0}).options.unit_meters);
+  edit_file("1/field/nodes/relay-0.toml", "unit_meters = true", "");
+  permissions(directory / "1/field/nodes/relay-0.toml", std::filesystem::perms::owner_read);
+  EXPECT_FALSE(load_node("field", {Role::relay, 0}).options.unit_meters);
+}
+
 TEST_F(MeterDeploymentTest, SimulatedPlantRefusesUnitPoints) {
   edit_file("island.toml", "[[host]]", "unit_points = 'units.csv'\n[[host]]");
   EXPECT_INPUT_ERROR(load_deployment(directory / "island.toml"),
