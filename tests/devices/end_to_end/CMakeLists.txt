@@ -8,8 +8,9 @@ if(ZOMARA_SANITIZERS)
 endif()
 
 # Debian installs pymodbus for its own interpreter.
-foreach(name Commissioning Meters)
-  string(TOLOWER ${name} file_stem)
+foreach(name BackupTrip Commissioning Meters)
+  string(REGEX REPLACE "([a-z])([A-Z])" "\\1_\\2" file_stem ${name})
+  string(TOLOWER ${file_stem} file_stem)
   add_test(NAME DevicesRealTime.${name}
            COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file_stem}.py
                    --programs ${PROJECT_BINARY_DIR} --plant $<TARGET_FILE:plant_pipe>
