@@ -36,3 +36,8 @@ Four faults at the code's boundaries are part of the test. These twelve were edi
 | A rollback does not stop a restore | Not with N = 2 | Tags are entered again before it could continue |
 | An expired order needs no reading | Not with N = 2 | Not traced |
 | A shed does not count an unread breaker | Not with N = 2 | Not traced |
+
+## Depth 3
+
+The first run reported two more faults of the test: a crew closed one breaker twice in one sample, and the operator acknowledged a rollback
+although a tag had been refused. With those corrected, all 745,360 schedules kept every promise. The twelve edits were not repeated at this depth.
