@@ -37,8 +37,8 @@ struct SystemOptions {
   /// The baseline schemes open only a relay's own breaker.
   bool has_backup_trip() const { return backup_trip && scheme == Scheme::adaptive; }
 
-  /// Selects the decision that sizes a loss from the measured power balance. It is off until it
-  /// holds every scenario that the other one holds (journal/measured-decision.md).
+  /// Sizes a loss from the measured power balance: p99 relief is 160 ms. Turn it on only in studies
+  /// with `unit_meters`. With none it still breaks more promises (journal/measured-decision.md).
   bool measured_decision = false;
 
   double undervoltage_pu = 0.7;  ///< No element acts on a sample below this.
