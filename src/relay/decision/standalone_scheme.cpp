@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "relay/estimation/fall_measures.hpp"
+#include "relay/estimation/loss_evidence.hpp"
 
 namespace zomara {
 namespace {
@@ -567,7 +568,10 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   // An opening in the substation outweighs any one doubt.
   const int support_count =
       int{is_close} + int{!follows_fault} + int{is_on_schedule} + int{has_opening};
-  const bool is_trusted = is_confirmed && (has_shed || support_count >= 3);
+  SwingModel model = make_swing_model(identifier, inputs, loss->onset_index);
+  const bool is_trusted =
+      is_confirmed && (has_shed || support_count >= 3) &&
+      is_loss_within_bound(*loss, identifier, model, schedule_, has_opening || is_network_down());
   if (!has_shed) {
     falls_.add_signature(*loss, is_trusted, trace);
   }
@@ -583,8 +587,8 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
       opening_delay > 0 && opening_delay < schedule_.jump_count + schedule_.get_visible_count();
   const bool is_overdue =
       overdue > 1 - blackout_quantile && (is_network_down() || (is_steady && !has_fleet_opening));
-  return start_incident(*loss, make_swing_model(identifier, inputs, loss->onset_index),
-                        has_shed || is_critical || is_overdue, identifier, inputs);
+  return start_incident(*loss, std::move(model), has_shed || is_critical || is_overdue, identifier,
+                        inputs);
 }
 
 FallUrgency StandaloneScheme::classify_fall(const Trace& trace,
@@ -647,6 +651,16 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
   const std::optional<IdentifiedLoss> loss =
       is_early ? falls_.size_fall_early(identifier, model) : falls_.size_fall(identifier, model);
   if (!loss) {
+    return std::nullopt;
+  }
+  const bool has_second_signal = inputs.history.opening_index > loss->onset_index ||
+                                 has_shed_in_incident() || is_network_down() ||
+                                 urgency == FallUrgency::critical;
+  if (!is_loss_within_bound(*loss, identifier, model, schedule_, has_second_signal)) {
+    // The fall may yet outlast a fault.
+    if (is_early) {
+      falls_.postpone_urgency(trace.get_newest_index() + schedule_.confirmation_count / 2);
+    }
     return std::nullopt;
   }
   // Late openings start another fall, whose fit is the rest of the same loss. Its size is vague.
@@ -718,6 +732,14 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
     return 0;
   }
   const double max_fall_hz = options_.nominal_hz - options_.minimum_hz;
+  // The window may hold a resistive fault that has cleared, or the first swing after one.
+  if (!has_shed &&
+      find_voltage_dip(trace, first - ShedSchedule::max_fault_count, schedule_.jump_count)
+              .depth_pu > VoltageDip::max_loss_pu &&
+      !is_nadir_at_risk(deviation_hz, fall_hz_per_s,
+                        to_seconds(emergency_window_count * sample_period), -max_fall_hz)) {
+    return 0;
+  }
   const double trough_hz =
       measure_floor_hz(trace, first - emergency_window_count, schedule_.jump_count);
   if (has_shed && deviation_hz > std::max(trough_hz - trough_margin_share * max_fall_hz,

@@ -90,9 +90,10 @@ double measure_pulse_hz(const Trace& trace, SampleIndex index, int jump_count) {
              : 0;
 }
 
-VoltageDip find_voltage_dip(const Trace& trace, SampleIndex first, int jump_count) {
+VoltageDip find_voltage_dip(const Trace& trace, SampleIndex first, int jump_count,
+                            std::optional<SampleIndex> last) {
   std::vector<SampleIndex> indexes;
-  for (SampleIndex index = first; index <= trace.get_newest_index(); ++index) {
+  for (SampleIndex index = first; index <= last.value_or(trace.get_newest_index()); ++index) {
     if (trace.get_point(index).is_valid()) {
       indexes.push_back(index);
     }

@@ -13,6 +13,9 @@ inline constexpr double min_fall_hz = 0.03;
 /// A fall must exceed the earlier swing by this ratio, which a growing oscillation does not.
 inline constexpr double min_swing_ratio = 2;
 
+/// The share of an emergency's fall that no switching or oscillation sustains, and few faults.
+inline constexpr double deep_fall_share = 0.8;
+
 /// Local switching steps the voltage by up to 1%.
 inline constexpr double max_switching_pu = 0.012;
 
@@ -61,7 +64,8 @@ struct VoltageDip {
   bool is_fault() const { return depth_pu > min_fault_pu; }
 };
 
-/// Returns the deepest dip from `first` to the newest sample.
-VoltageDip find_voltage_dip(const Trace& trace, SampleIndex first, int jump_count);
+/// Returns the deepest dip from `first` to `last`, which defaults to the newest sample.
+VoltageDip find_voltage_dip(const Trace& trace, SampleIndex first, int jump_count,
+                            std::optional<SampleIndex> last = std::nullopt);
 
 }  // namespace zomara

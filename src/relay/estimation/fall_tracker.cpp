@@ -21,9 +21,6 @@ constexpr double smooth_error_ratio = 0.8;
 
 constexpr double named_unit_probability = 0.9;
 
-/// The share of an emergency's fall that no switching, fault or oscillation sustains.
-constexpr double deep_fall_share = 0.8;
-
 /// The trip of a unit that the model includes multiplies the error of a later fit by up to this.
 constexpr double changed_grid_error_ratio = 2;
 

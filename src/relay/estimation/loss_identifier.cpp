@@ -63,6 +63,7 @@ void LossIdentifier::set_model(std::shared_ptr<const ResponseModel> model) {
 
 void LossIdentifier::set_header(std::shared_ptr<const wire::TableHeader> header) {
   header_ = std::move(header);
+  unmetered_.add_header(*header_);
   if (model_) {
     units_.apply_header(model_->grid, *header_);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/bound/unmetered_generation.hpp"
 #include "model/trace/jump_detector.hpp"
 #include "relay/estimation/signature_scorer.hpp"
 
@@ -52,6 +53,8 @@ class LossIdentifier {
   const std::vector<StepResponse>& get_step_responses() const { return model_->step_responses; }
   /// Whether a unit that the telemetry lists as online tripped before sample `index`.
   bool has_trip_before(SampleIndex index) const;
+  /// As `UnmeteredGeneration::get_max_mw`.
+  double get_unmetered_mw() const { return unmetered_.get_max_mw(); }
   /// The tabled states, without the units that tripped before sample `index`.
   UnitStates get_units_before(SampleIndex index) const;
 
@@ -86,6 +89,7 @@ class LossIdentifier {
   std::shared_ptr<const ResponseModel> model_;
   std::shared_ptr<const wire::TableHeader> header_;
   UnitStates units_;
+  UnmeteredGeneration unmetered_;
   std::vector<Trip> trips_;  ///< Those that the telemetry does not include.
 };
 

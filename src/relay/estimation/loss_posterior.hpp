@@ -18,13 +18,13 @@ struct LossComponent {
   bool is_tabled = false;  ///< The unit was at its tabled output.
   double error_ratio = 1;  ///< The error of the fit over the expected one.
   PowerEstimate surplus;   ///< What would remain after an exact shed.
+  /// The first sample, from 1, that the response to the loss alone does not describe, or 0.
+  int shed_sample = 0;
 
   // From a signature.
   int hypothesis_index = 0;
   bool is_rescaled = false;  ///< A unit has tripped since the signature was simulated.
-  /// The first sample, from 1, that the signature does not describe, or 0.
-  int shed_sample = 0;
-  bool is_shed = false;  ///< Frequency jumped up at that sample, as it does when breakers open.
+  bool is_shed = false;  ///< Frequency jumped up at `shed_sample`, as it does when breakers open.
   bool is_scheduled = false;  ///< Its probability presumes such a jump.
   /// Connected relays would have shed this loss by now, and nothing has been shed.
   bool is_overdue = false;

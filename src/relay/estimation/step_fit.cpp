@@ -285,6 +285,7 @@ class SequenceSearch {
     const bool is_in_fault = has_fault && is_in_dip(sequence);
     loss.unit = source.has_unit() ? std::optional(source.unit()) : std::nullopt;
     loss.is_tabled = source.has_unit();
+    loss.shed_sample = sequence.outcome == LossOutcome::held ? 0 : sequence.delay_count + 1;
     loss.surplus = {source.surplus_share() * loss.mean_mw, source.surplus_sigma() * loss.mean_mw};
     if (sequence.outcome == LossOutcome::shed) {
       loss.is_held = is_in_fault && !loss.is_tabled && is_within_hold(sequence);

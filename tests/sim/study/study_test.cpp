@@ -203,9 +203,6 @@ Verdict study_with_meters_and_no_backup_trip(const std::string& name) {
 
 TEST(KnownIssueStudy, CutOffRelaysErrWithMetersAndNoBackupTrip) {
   EXPECT_TRUE(has_each_kind(
-      study_with_meters_and_no_backup_trip("cheapest-cut-off-relay-stays-closed.toml"),
-      {"no_local_action"}));
-  EXPECT_TRUE(has_each_kind(
       study_with_meters_and_no_backup_trip("cut-off-relays-oversize-trip-after-load-drop.toml"),
       {"over_shed"}));
 }
@@ -213,8 +210,7 @@ TEST(KnownIssueStudy, CutOffRelaysErrWithMetersAndNoBackupTrip) {
 TEST(Study, RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline) {
   const Verdict verdict =
       study_with_meters_and_no_backup_trip("cheapest-cut-off-relay-stays-closed.toml");
-  const IncidentSummary& incident = verdict.incidents.at(0);
-  EXPECT_NEAR(incident.shed_mw, incident.deficit_mw, 0.1 * incident.deficit_mw);
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
 }
 
 /// Returns the incident with the file's naive option, and expects no failure without it.
