@@ -88,8 +88,12 @@ class ScenarioFile : public testing::TestWithParam<WiredFile> {
 };
 
 TEST_P(ScenarioFile, HoldsEveryPromise) {
-  const Verdict verdict = judge_study(load_wired_scenario());
+  const Scenario scenario = load_wired_scenario();
+  const RunRecord record = run_study(scenario);
+  const Verdict verdict = judge_run(scenario, record);
   EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+  EXPECT_NEAR(-record.plant_start_s, scenario.warm_up_s, 1e-6)
+      << "the relays were armed after warm_up_s, which moved the noise at the events";
 }
 
 std::string format_test_name(const testing::TestParamInfo<WiredFile>& info) {
@@ -125,8 +129,8 @@ bool has_each_kind(const Verdict& verdict, const std::set<std::string>& kinds) {
   });
 }
 
-/// Any change of the servers' messages moves time 0, and so the noise at the events. That can hide
-/// a bug without fixing it, so the test's failure says whether later events still show `kinds`.
+/// A small change of a latency or an estimate can hide a marginal bug without fixing it, so the
+/// test's failure says whether later events still show `kinds`.
 std::string describe_shifted_studies(Scenario scenario, const std::set<std::string>& kinds) {
   constexpr int shift_count = 12;
   constexpr double shift_s = 0.1;
