@@ -23,7 +23,7 @@ relay repeats its close order blindly, so the gateway must keep the invariants a
 | Disturbances | Histories for each of 12 wirings | Time for each |
 |---|---|---|
 | 2, in CI | 100,000 | 1.7 s |
-| 3 | 14 million | 10 minutes on a busy machine |
+| 3 | 14 million; 7 of the wirings were run | 4 to 13 minutes on a busy machine |
 
 It found these faults in the previous logic, all now fixed:
 
@@ -37,6 +37,10 @@ It found these faults in the previous logic, all now fixed:
 | The leader's confirmation follows a saved closing | The saved count was lowered, and stayed unsaved until the next movement | It never falls |
 | A crash before a pulse is saved, and another command replaces the one that began it | The coil stayed on | The successor resets both coils |
 | An empty disk, an unread cycle, and a failover before the inherited baseline is saved | The opening was never counted | An unknown count is unsaved until that baseline is. Waiting only while the counter was ahead left 7 histories |
+
+**Still open.** With a counter, 2 of the 14 million histories lose an opening from the log: a host starts with an empty disk, its gateway dies
+before it has saved the leader's baseline, and a crew closes and opens the breaker during the failover. None closes a breaker wrongly. A successor
+without a baseline should ask the leader for one. The test is `KnownIssueDeviceHistory`.
 
 Eight faults that are planted around the shipped code are each found with two disturbances.
 

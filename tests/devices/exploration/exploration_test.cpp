@@ -124,29 +124,45 @@ INSTANTIATE_TEST_SUITE_P(Wirings, DeviceExploration,
                                                           Supervision::interlock,
                                                           Supervision::none)));
 
+using History = std::vector<std::pair<Disturbance, Duration>>;
+
+/// Returns the invariant that `history` breaks, or an empty string.
+std::string_view run_history(bool has_counter, const History& history) {
+  SwitchingModel model({has_counter, true, Supervision::interlock});
+  for (const auto& [disturbance, offset] : history) {
+    while (model.get_offset() < offset) {
+      model.run_step();
+    }
+    model.apply_disturbance(disturbance);
+  }
+  while (!model.is_settled()) {
+    model.run_step();
+  }
+  model.check_final_state();
+  return model.get_violation();
+}
+
 // Each of these broke an invariant, and has more disturbances than the default exploration.
 TEST(DeviceHistory, KeepsTheInvariantsThroughThreeDisturbances) {
   using enum Disturbance;
-  using History = std::vector<std::pair<Disturbance, Duration>>;
   for (const auto& [has_counter, history] : std::vector<std::pair<bool, History>>{
            {false, {{device_outage, 20ms}, {stream_outage, 600ms}, {crew_closes_and_opens, 1s}}},
            {true,
             {{reboot_with_empty_disk, 800ms}, {crew_closes_and_opens, 1400ms}, {failover, 1520ms}}},
            {true, {{crew_opens, -40ms}, {slow_read, -40ms}, {failover, 40ms}}},
            {true, {{reboot_with_empty_disk, 80ms}, {crew_closes, 400ms}, {failover, 800ms}}}}) {
-    SwitchingModel model({has_counter, true, Supervision::interlock});
-    for (const auto& [disturbance, offset] : history) {
-      while (model.get_offset() < offset) {
-        model.run_step();
-      }
-      model.apply_disturbance(disturbance);
-    }
-    while (!model.is_settled()) {
-      model.run_step();
-    }
-    model.check_final_state();
-    EXPECT_EQ(model.get_violation(), "") << disturbance_names.at(to_index(history[0].first));
+    EXPECT_EQ(run_history(has_counter, history), "")
+        << disturbance_names.at(to_index(history[0].first));
   }
+}
+
+// The successor takes its count from the process bus, and so never asks for the counter's baseline.
+TEST(KnownIssueDeviceHistory, CountsACycleAtAFailoverJustAfterAStartWithAnEmptyDisk) {
+  using enum Disturbance;
+  EXPECT_EQ(run_history(true, {{reboot_with_empty_disk, 800ms},
+                               {crew_closes_and_opens, 1500ms},
+                               {failover, 1520ms}}),
+            "an opening is not counted");
 }
 
 TEST(PlantedDeviceFault, EachIsFound) {
