@@ -70,7 +70,8 @@ class Network:
             self.fault_admittance = np.zeros(count, complex)
             for fault in short_circuits:
                 bus = fault["bus"]
-                self.fault_admittance[bus] += compute_fault_admittance(fault, impedances[bus])
+                impedance = complex(impedances[bus])
+                self.fault_admittance[bus] += compute_fault_admittance(fault, impedance)
         matrix[diagonal] += self.fault_admittance
         self.events = (open_lines, short_circuits)
 
