@@ -220,6 +220,7 @@ void remove_failed_trials(std::vector<Trial>& trials) {
   std::vector<double> distances;
   for (const Trial& trial : trials) {
     std::vector<double> norms;
+    norms.reserve(trials.size());
     for (const Trial& other : trials) {
       norms.push_back((trial.loss - other.loss).bottomRows(row_count / 4).norm());
     }

@@ -70,7 +70,7 @@ constexpr double lead_s = 0.1;
 constexpr int emergency_count = count_samples(240ms);
 
 /// A loss and its shed leave a swing whose RoCoF is up to this share of the loss's own.
-constexpr double swing_share = 0.4;
+constexpr double swing_share = 0.6;
 
 /// One bus's RoCoF can exceed the grid's by a third, and a top-up opens a random sample of feeders,
 /// so each sheds this share of its measurement.

@@ -12,7 +12,7 @@ constexpr double unexplained_probability = 0.03;
 constexpr double common_size_sigma_share = 0.04;
 
 /// Unstable simulations are left out of the training, so the surplus varies this much more.
-constexpr double surplus_sigma_ratio = 1.5;
+constexpr double surplus_sigma_ratio = 2;
 
 }  // namespace
 

@@ -1,0 +1,82 @@
+# A relay's own decision, from a bank of simulated events
+
+## Problem
+
+A relay with no summary had two estimators, a timetable shared with the concentrators, and 3,700 lines of special cases. It broke 4.4% of
+`blackout` and 10% of `cut_off` scenarios, and opened in 32 of 91 short circuits. With unit meters the fleet also sheds within 100 ms, which
+leaves a cut-off relay four undisturbed samples where its signatures needed about ten.
+
+## Design
+
+[The manual](../docs/local-decision.md) has the rules. Three choices carry it.
+
+1. **Loss and shed share their factors.** The old step responses fitted them apart, without the phase jump. A prompt shed nearly cancels its loss, so only a joint
+   model predicts what remains, and the shed's own jump then measures the loss. The imbalance that an exact shed leaves is one more row.
+2. **Faults and line openings are events of the same bank.** Evidence is then a fair comparison.
+3. **Unexplained jumps are outliers,** so measurement sags, local switching and later rounds need no hypothesis.
+
+## Method
+
+A throw-away harness ran the plant with cached models and one decision for each bus: in a closed loop for no network, or beside a scripted fleet. It took 0.2 s
+a scenario. Seeds from 1,000 and 2,000 guided the work, and seeds from 910,000 guided the last two constants. Its faults were 200 draws of
+bolted and resistive short circuits, with line openings and reclosings, of which 190 keep the grid stable. It ran 20 buses of each.
+
+| Step, with backup trip | `blackout` broken of 300 | Faults in which a bus opens, of 190 |
+|---|---|---|
+| Losses against a generic swing, decision at 280 ms | 10 | 96 |
+| Trained faults and line openings | 18 | 12 |
+| Decision at 400 ms, and faults that must clear | 39 | 32 |
+| No onset in the past of a new filter, faults gone at 420 ms, wider error of the first top-up | 18 | 25 |
+| Exciters' overshoot subtracted, sine window, recovery | 11 | 25 |
+| A swing with curvature, and a cost for onsets in a swing | 11 | 12 |
+| The fall rule | not run | 18 |
+| Evidence of 9, and no share beyond the unmetered generation | not comparable | 9 |
+
+Until the last row the harness judged only amount and frequency. It then also required every bus within 60% to open by 2 s, which 15 of 300 missed.
+A study requires that in only half of `blackout`. With no backup trip, the fifth row broke 12.
+
+RESULTS
+
+## Each option alone
+
+The score is the mean logarithm of the probability that one bus gives to within 10% of the true size, at 1 s, beside a prompt fleet.
+
+| Option | Score | Note |
+|---|---|---|
+| Residual as independent noise | -0.52 | Longer traces were worse than short ones, and a plain swing beat the true loss |
+| Residual as a correlated curve | -0.30 | |
+| No process noise that grows with the size | -0.23 | It had favoured small units |
+| 64 draws for 32 | -0.21 | Twice the training; not kept |
+| 10 regions for 20 | -0.24 | 16 are kept |
+| More weight for the first samples in the factors | -0.23 | No change; not kept |
+
+- **The surplus row** cut the common error of a remainder from 4.2 to 2.3% of a trip, and from 4.7 to 3.6% of another loss. Local voltage added nothing.
+- **The first top-up** read 9% too high, because the exciters overshoot after the shed. That, and not the swing, caused 25 over-sheds. A window to 2.4 s
+  leaves 3.6% of bias and 3.3% of error, against 8.2 and 4.3% at 1.9 s. A sine window beats a sharper taper, which left 9.4%.
+- **The filter's own shed share** is good only to 6% of a trip and 9% of another loss, so it cannot replace that measurement.
+- **Wider responses after a shed** cut second losses with no network from 13 to 3 broken of about 80. Widening 2.5 times more gave 7.
+- **The fall rule** cut losses in a sag with no network from 32 to 20 broken of about 65. A low frequency alone as its condition opened in three more faults.
+- **Screening** the sources of an onset about halved the time, to 3 ms for a relay and incident.
+- **Half of the prior on "all unmetered generation"** removed most of a bias of -4% that the upper bound alone causes. Sweeps always lose the whole source, so
+  it flatters them. The unmetered generation itself is off by up to 17 MW with no such source, and by 39 MW for one at the end of a loaded corridor.
+
+## Failures and wrong guesses
+
+- **Opening the first part with no message was not built.** After five samples the median evidence for a trip is 2.9 and a tenth are under 0.4, because a
+  resistive fault has not cleared yet and looks the same. Earlier prototypes gained 36 ms against signatures that knew no such fault. A round with a 100 ms round trip
+  arrives two samples later. Partial sheds at different times would also spoil every other relay's fit. No on-and-off sweep was run.
+- **Deciding at 280 ms** gave a median relief of 350 ms, but a weak area's trip is a fault that has not cleared, until it outlasts one.
+- **Onsets inside a fault's jump,** started with free baselines, changed nothing (33 and 32 broken). A swing explains a ramp as well as a loss does.
+- **A lower evidence for remembering a candidate** changed nothing.
+- **Shares for a further loss** took other relays' top-ups for a loss and its shed, and were removed.
+- The first version with the setting on armed no relay: the model had passed the limit of 256 chunks.
+
+## What should be tried next
+
+1. Split a weak area's unit into two sources by its first factor. Its response is skewed, and distant buses take 50 MW for 24.
+2. A source for each bus when the unmetered generation is large, and the slow layer's own line losses for it. Most over-sheds are such losses.
+3. Neighbours' table positions. A feeder of higher rank that has opened bounds the fleet's reach from below, which no trace in a fault does.
+4. Sources for a measurement sag, and for a trip at a fault's clearing. Both now reach only the fall and emergency rules.
+5. A start of the filter on a slope, for stiff buses that see no jump.
+6. The fleet's hold for a fault that a distant bus cannot see: one in nine of those buses opens before it.
+7. `LocalDecision` has 640 lines and the library 77 constants, against an aim of 30. The filter's cost was never measured on real processes.
