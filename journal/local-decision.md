@@ -35,7 +35,25 @@ bolted and resistive short circuits, with line openings and reclosings, of which
 Until the last row the harness judged only amount and frequency. It then also required every bus within 60% to open by 2 s, which 15 of 300 missed.
 A study requires that in only half of `blackout`. With no backup trip, the fifth row broke 12.
 
-RESULTS
+## Whole studies
+
+Each ran with `measured_decision`, unit meters and backup trip, so it also has the new concentrators. c057425d has neither wiring, and drew the same events with
+other noise. The counts are too small to show 1%. No sweep ran with the wiring off, nor did `quiet`, `events` or `relief_blackout`.
+
+| Profile | First seed | Broken | At c057425d | Note |
+|---|---|---|---|---|
+| `blackout` | 910,000 | 7 of 100 | 2 | Five over-sheds of large losses. The swing allowance then rose from 0.4 to 0.6, and the surplus error from 1.5 to 2 |
+| `blackout`, after that | 920,000 | 1 of 120 | not run | Relief of the 24 losses from 100 MW: p50 471, p90 480, maximum 1,050 ms. On the earlier seeds c057425d had 369, 3,609 and 6,795 |
+| `cut_off` | 910,000 | 8 of 72 | 12 | One of each is a collapse that no shed avoids |
+| `substations` | 910,000 | 2 of 60 | no such profile | Relief p90 1,063 ms |
+| `short_circuits` | 910,000 | 15 of 79 | no such profile | Five collapse with any shed or none. One opened a feeder with no loss on a stable grid. Nine have a trip at the clearing |
+
+None was harmful. In the harness, those two constants moved broken losses from 100 MW from 8 to 5 and to 7, each alone, with the allowance at 0.65 and the error at 2.5.
+
+Of the scenario files that isolate relays or stop every concentrator, 122 of 130 hold, and so do 18 of 34 known failures, some of which the wiring alone may fix.
+These fail: `blackout-neighbour-trips-next`, `blackout-second-trip-is-not-oversized`, `blackout-trip-collapses-voltage`, `concentrators-start-after-trip`,
+`cut-off-relays-see-gradual-return`, `exporting-feeders-reconnect-at-trip`, `table-expires-between-losses` and `two-large-losses-with-failed-nodes`. They were not traced.
+Eleven recordings at 50 Hz gave the expected result in the harness. `zomara replay` cannot select this decision.
 
 ## Each option alone
 
