@@ -5,5 +5,10 @@
 - **Cause:** The counter was rolled back with the store.
 - **Fix:** With each loss mark, it advances to the time in milliseconds. A rollback that only relays reveal has no mark, as another model
   tester showed, so it also advances with each tag once `store_rolled_back` has been raised.
-- **Cost:** Later ids have 13 digits. A rollback that nothing has revealed yet still reuses ids.
+- **Cost:** Later ids have 13 digits. A rollback that nothing had revealed still reused ids.
 - **Tests:** `IdOfALostTagRemovesNoLaterTag`, `WithoutALossMarkReusesNoTagId`.
+- **Second fix:** Every tag command advances the counter to the time, so an undetected rollback reuses no id. A loss mark adds the
+  1,000 ids by which one command can be ahead of the clock. Every new id now has 13 digits, also with no rollback.
+- **Rejected:** Small ids in a store's first term. A store that reverts to empty has a first term again.
+- **Not fixable:** The alarm. If every disk reverts and no relay holds a later version, the inputs are those of an outage.
+  `KnownIssueStoreRollback` now asserts that, and `ReusesNoTagIdIfNoRelayRevealsTheRollback` the ids.

@@ -348,8 +348,6 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.last_incident = frequency.get_last_excursion();
   frequency.get_fall_detector().describe_falls(context);
   context.is_store_rolled_back = get_state().is_rolled_back();
-  context.has_store_lost_data =
-      context.is_store_rolled_back || get_state().rollback.acknowledged_ns() != 0;
   context.loss_mark = get_state().loss_mark;
   add_feeders(fleet, get_state(), context);
   for (const stored::Incident* incident : list_stored_incidents(get_state())) {

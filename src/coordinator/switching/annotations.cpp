@@ -87,9 +87,10 @@ void assign_tag_ids(wire::SwitchingState& state) {
   }
 }
 
-void skip_lost_tag_ids(GridTime now, wire::SwitchingState& state) {
-  // Fewer than one tag is added in each millisecond.
-  state.set_last_tag_id(std::max<std::uint64_t>(state.last_tag_id(), now.time_since_epoch() / 1ms));
+void skip_tag_ids(GridTime time, wire::SwitchingState& state) {
+  // On average, fewer than one tag is added in each millisecond.
+  state.set_last_tag_id(
+      std::max<std::uint64_t>(state.last_tag_id(), time.time_since_epoch() / 1ms));
 }
 
 SwitchingResult add_tags(const TagCommand& command, const std::string& operator_name,
@@ -107,9 +108,8 @@ SwitchingResult add_tags(const TagCommand& command, const std::string& operator_
     return make_refusal("too_many_tags", fmt::format("There would be {} tags; the limit is {}.",
                                                      count, max_tag_count));
   }
-  if (context.has_store_lost_data) {
-    skip_lost_tag_ids(context.now, state);
-  }
+  // A crew may hold the id of a tag that an undetected rollback has lost.
+  skip_tag_ids(context.now, state);
   auto& tags = *state.mutable_tags();
   for (const FeederId feeder : feeders) {
     wire::DoNotCloseTag& tag = *tags.Add();

@@ -18,8 +18,8 @@ const wire::DoNotCloseTag* find_tag(const wire::SwitchingState& state, FeederId 
 /// Gives the next id to each tag that has none.
 void assign_tag_ids(wire::SwitchingState& state);
 
-/// Advances the ids past those of tags that the store has lost, which a crew may still hold.
-void skip_lost_tag_ids(GridTime now, wire::SwitchingState& state);
+/// Advances the ids past those of every tag added before `time`, even if the store has lost it.
+void skip_tag_ids(GridTime time, wire::SwitchingState& state);
 
 SwitchingResult add_tags(const TagCommand& command, const std::string& operator_name,
                          const SwitchingContext& context, wire::SwitchingState& state);

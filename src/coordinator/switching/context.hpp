@@ -71,7 +71,6 @@ struct SwitchingContext {
   std::optional<GridTime> last_incident;
   GridTime last_unit_trip;            ///< When telemetry reported it, or the epoch.
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
-  bool has_store_lost_data = false;   ///< At any time, even if that is acknowledged.
   std::string loss_mark;              ///< Changes with each accepted loss of stored writes.
   /// When frequency last fell faster than `min_fall_rate_per_s`, or was unobserved. In an
   /// oscillation, only a departure from its recurring swings counts.

@@ -96,7 +96,8 @@ void stop_rolled_back_programs(const SwitchingContext& context, wire::SwitchingS
     return;
   }
   state.set_loss_mark(context.loss_mark);
-  skip_lost_tag_ids(context.now, state);
+  // The ids of one lost command can be ahead of the clock.
+  skip_tag_ids(context.now + std::chrono::milliseconds(max_tag_count), state);
   end_restore(ProgramEvent::stop, "store_rolled_back", context, state);
   if (is_running(state.manual_shed())) {
     apply_event(ProgramEvent::stop, *state.mutable_manual_shed(), state, "store_rolled_back");

@@ -47,12 +47,13 @@ TEST_F(Upgrade, ServesEveryValueThatTheReleaseServed) {
 TEST_F(Upgrade, GivesEachTagAnIdAndStacksANewOne) {
   send_command("/tags", {{"feeders", {"Mill1"}}, {"is_tagged", true}});
   send_command("/tags", {{"feeders", {"Harbour1"}}, {"is_tagged", false}, {"tag_ids", {1}}});
-  std::vector<std::pair<int, std::string>> tags;
+  std::vector<std::pair<std::uint64_t, std::string>> tags;
   for (const Json list = read_json("/tags"); const Json& tag : list.at("items")) {
     tags.emplace_back(tag.at("id"), tag.at("feeder"));
   }
   using testing::Pair;
-  EXPECT_THAT(tags, testing::ElementsAre(Pair(2, "Mill1"), Pair(4, "Mill1"), Pair(3, "Ridge1")));
+  EXPECT_THAT(tags, testing::ElementsAre(Pair(2, "Mill1"), Pair(testing::Gt(3U), "Mill1"),
+                                         Pair(3, "Ridge1")));
 }
 
 }  // namespace

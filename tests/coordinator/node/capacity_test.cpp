@@ -151,9 +151,7 @@ TEST_F(StoreRollback, WithoutALossMarkReusesNoTagId) {
   }
 }
 
-using KnownIssueStoreRollback = StoreRollback;
-
-TEST_F(KnownIssueStoreRollback, ReusesNoTagIdIfNoRelayRevealsTheRollback) {
+TEST_F(StoreRollback, ReusesNoTagIdIfNoRelayRevealsTheRollback) {
   const auto add_tag = [&] {
     execute_command(TagCommand{{FeederId{0}}, true});
     return get_leader().get_switching_state().last_tag_id();
@@ -163,8 +161,19 @@ TEST_F(KnownIssueStoreRollback, ReusesNoTagIdIfNoRelayRevealsTheRollback) {
   store = older_disks;
   restart_all_nodes();
   run_for(10s);
-  const std::uint64_t id = add_tag();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(id, lost_id), "");
+  EXPECT_GT(add_tag(), lost_id);
+}
+
+using KnownIssueStoreRollback = StoreRollback;
+
+TEST_F(KnownIssueStoreRollback, RaisesAnAlarmIfNoRelayRevealsTheRollback) {
+  const MemoryStore older_disks = store;
+  execute_command(TagCommand{{FeederId{0}}, true});
+  store = older_disks;
+  restart_all_nodes();
+  run_for(10s);
+  EXPECT_TRUE(get_leader().get_switching_state().tags().empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_alarm("store_rolled_back")), "");
 }
 
 TEST(StoreRollbackOfRealFleet, EmptyStoreSendsNoTableThatDisarmsIt) {

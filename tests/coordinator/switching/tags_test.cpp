@@ -3,6 +3,9 @@
 namespace zomara {
 namespace {
 
+/// The first id follows the fixture's time in milliseconds.
+constexpr std::uint64_t first_id = 1'000'001;
+
 struct Tags : testing::Test, SwitchingFixture {
   std::string add_tag(std::uint32_t feeder) {
     return apply_command(TagCommand{to_feeders({feeder})}).message;
@@ -14,15 +17,16 @@ struct Tags : testing::Test, SwitchingFixture {
 };
 
 TEST_F(Tags, StackAndKeepAFeederOpenUntilTheLastIsRemoved) {
-  EXPECT_EQ(add_tag(4), "Added: tag 1 on F4 by ana.");
+  EXPECT_EQ(add_tag(4), "Added: tag 1000001 on F4 by ana.");
   operator_name = "bo";
-  EXPECT_EQ(add_tag(4), "Added: tag 2 on F4 by bo.");
-  EXPECT_EQ(remove_tag(4, {2}).message,
-            "Removed: tag 2 on F4 by bo. Remaining on these feeders: tag 1 on F4 by ana.");
+  EXPECT_EQ(add_tag(4), "Added: tag 1000002 on F4 by bo.");
+  EXPECT_EQ(
+      remove_tag(4, {first_id + 1}).message,
+      "Removed: tag 1000002 on F4 by bo. Remaining on these feeders: tag 1000001 on F4 by ana.");
   apply_command(RestoreCommand{});
   advance_time(20s);
   EXPECT_THAT(switched_feeders, testing::ElementsAre(5, 3, 2, 1, 0));
-  remove_tag(4, {1});
+  remove_tag(4, {first_id});
   apply_command(RestoreCommand{});
   advance_time(2s);
   EXPECT_EQ(switched_feeders.back(), 4);
@@ -42,11 +46,11 @@ TEST_F(Tags, NeedAnIdUnlessTheOnlyTagIsTheOperatorsOwn) {
 
 TEST_F(Tags, AreNotRemovedByAnOldIdOrThatOfAnotherFeeder) {
   add_tag(4);
-  remove_tag(4, {1});
+  remove_tag(4, {first_id});
   add_tag(4);
   add_tag(3);
-  EXPECT_EQ(remove_tag(4, {1}).reason, "tag_not_found");
-  EXPECT_EQ(remove_tag(4, {2, 3}).reason, "tag_not_found");
+  EXPECT_EQ(remove_tag(4, {first_id}).reason, "tag_not_found");
+  EXPECT_EQ(remove_tag(4, {first_id + 1, first_id + 2}).reason, "tag_not_found");
 }
 
 }  // namespace

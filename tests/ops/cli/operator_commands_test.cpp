@@ -108,7 +108,7 @@ TEST_F(OperatorCommands, TagIsRemovedByItsId) {
   run_zomara("tag F002 --note first");
   run_zomara("tag F002 --note second");
   EXPECT_THAT(run_zomara("tag F002 --remove", 1), HasSubstr("tag_id_required"));
-  run_zomara("tag F002 --remove --id 2");
+  run_zomara("tag F002 --remove --id " + cluster.read_json("/tags")["items"][1]["id"].dump());
   EXPECT_THAT(run_zomara("tag"), AllOf(HasSubstr("first"), Not(HasSubstr("second"))));
 }
 
@@ -386,8 +386,8 @@ TEST_F(OperatorCommands, NumberIsNeitherEmptyNorOctal) {
     EXPECT_THAT(run_zomara("settings --feeders F003 " + option + " ''", 2), HasSubstr(option));
   }
   EXPECT_EQ(cluster.read_json("/audit")["total_count"], 0);
-  run_zomara("tag F001,F002,F003,F004,F005,F006,F007,F008,F009,F010");
-  run_zomara("tag F010 --remove --id 010");
+  run_zomara("tag F010");
+  run_zomara("tag F010 --remove --id 0" + cluster.read_json("/tags")["items"][0]["id"].dump());
 }
 
 TEST_F(OperatorCommands, FeederNameMayContainAComma) {
