@@ -10,3 +10,5 @@
 - **Cost:** A true loss of half of the generation during such a restart is refused until relays measure, for at most 2 minutes.
 - **Limit:** Until the store is read, such a post is answered with 200, and the incident recorder sees it.
 - **Tests:** `RestartedCoordinatorIgnoresAScanThatCannotSupplyTheMeasuredLoad`, `RestartedCoordinatorIgnoresADefaultScanThatPrecedesTheRelays`.
+- **The limit stays,** and `KnownIssueDefaultScan` asserts it. Refusing every scan until the store is read would leave an incident during a
+  store outage with no unit telemetry.

@@ -14,3 +14,10 @@
   tables stop for that long once it is corrected, and a field check of that time covers later incidents.
 - **Tests:** `CoordinatorWithAnUnsharedClockDoesNotLead`, `LeaderWithAnUnsharedClockTakesCommandsAndPlansNoTable`,
   `UnsharedClockPermitsOnlyWhatNeedsNoOtherHost`, and `KnownIssueFutureTable` for the remainder.
+- **Third fix:** A leader's first write discards field checks, and the time of the last complete log, if they are over `max_clock_skew`
+  ahead. Either could permit a restore with an incomplete log. Ignoring them was rejected: they would count again at their date, for the
+  incidents before it. Test: `RestartWithAnEarlierClockDiscardsConfirmationsFromTheFuture`.
+- **A wrong test:** The mock cluster sent no input after its clock stepped back, so `KnownIssueFutureTable` passed for lack of a leader.
+  It now has a leader, and tables still stop.
+- **Tables are not fixed.** Table records, order activations and the load history are searched by time, and the newest table's telemetry is
+  adopted at a start. All must be rewound in one write, without losing the tables that logged openings refer to. That was not attempted.

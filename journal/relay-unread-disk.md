@@ -14,3 +14,5 @@
   an unprotected feeder, which must trip.
 - **Cost:** One page of shared memory for each relay.
 - **Tests:** SettingsCopy, `LockedFileIsReadOnceItIsFree`, `DamagedSchemaIsReplaced`, `BlockFromADiskThatIsReadLate*`.
+- **Reviewed again** for a default that cannot close wrongly. Neither default closes a breaker. Blocking would remove the fixed stages
+  of every feeder on such a host, to spare its protected ones, so the default and `KnownIssueRelayDisk` stay.

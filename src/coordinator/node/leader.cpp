@@ -52,6 +52,23 @@ void add_open_lines(const Observations& node, WriteBatch& batch) {
   }
 }
 
+/// A leader whose clock was ahead dated these, so they would cover every incident until that date.
+/// Returns true if `state` had any.
+bool discard_future_confirmations(GridTime now, wire::SwitchingState& state) {
+  const std::int64_t limit_ns = to_nanoseconds(now + max_clock_skew);
+  auto& checks = *state.mutable_field_checks();
+  const auto discarded =
+      std::remove_if(checks.begin(), checks.end(),
+                     [&](const wire::FieldCheck& check) { return check.checked_ns() > limit_ns; });
+  const bool has_future_check = discarded != checks.end();
+  checks.erase(discarded, checks.end());
+  if (state.log_confirmed_ns() > limit_ns) {
+    state.clear_log_confirmed_ns();
+    return true;
+  }
+  return has_future_check;
+}
+
 /// Adds the records that can wait for a write that is due anyway.
 void add_deferred_records(GridTime now, Observations& node, WriteBatch& batch) {
   const CommittedState& state = node.get_state();
@@ -123,8 +140,8 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
   }
   switching_step_time_ = now;
   add_open_lines(node_, batch);
-  if (is_switching_active(node_.switching)) {
-    wire::SwitchingState state = node_.switching;
+  if (wire::SwitchingState state = node_.switching;
+      discard_future_confirmations(now, state) || is_switching_active(state)) {
     const std::vector<SwitchingResult> answers =
         advance_switching(node_.make_switching_context(now), state);
     if (std::string bytes = serialize_switching_state(std::move(state));

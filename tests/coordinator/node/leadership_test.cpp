@@ -371,6 +371,50 @@ TEST_F(Leadership, LeaderWithAnUnsharedClockRefusesAFieldCheck) {
   EXPECT_EQ(execute_command(check).status, CommandStatus::accepted);
 }
 
+TEST_F(Leadership, RestartWithAnEarlierClockDiscardsConfirmationsFromTheFuture) {
+  run_for(35s);
+  deliver_records({open_breaker(0)});
+  run_for(31s);
+  ASSERT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
+  execute_command(AbortCommand{});
+  feeders[4].is_read = false;
+  run_for(20s);
+  ASSERT_EQ(execute_command(FieldCheckCommand{SubstationId{1}}).status, CommandStatus::accepted);
+  const auto restart_after_clock_step = [&](Duration clock_step) {
+    now.grid += clock_step;
+    restart_all_nodes();
+    run_for(10s);
+    return get_leader().get_switching_state();
+  };
+  const wire::SwitchingState kept_state = restart_after_clock_step(0s);
+  EXPECT_EQ(kept_state.field_checks_size(), 1);
+  EXPECT_GT(kept_state.log_confirmed_ns(), 0);
+  const wire::SwitchingState corrected_state = restart_after_clock_step(-1h);
+  EXPECT_EQ(corrected_state.field_checks_size(), 0);
+  EXPECT_EQ(corrected_state.log_confirmed_ns(), 0);
+}
+
+using KnownIssueDefaultScan = Leadership;
+
+TEST_F(KnownIssueDefaultScan, IsRefusedBeforeTheStoreIsRead) {
+  const auto is_scan_refused = [&](StoreLink link) {
+    restart_all_nodes();
+    set_store_links(link);
+    run_for(2s);
+    wire::UnitTelemetry scan;
+    scan.set_measured_ns(to_nanoseconds(now.grid));
+    for (const float output_mw : {40.0F, 0.0F, 0.0F, 0.0F, 0.0F}) {
+      scan.add_is_online(output_mw != 0);
+      scan.add_output_mw(output_mw);
+    }
+    CoordinatorOutput output;
+    return nodes[0].coordinator->handle_telemetry(now, scan, output).has_value();
+  };
+  has_telemetry = false;
+  EXPECT_TRUE(is_scan_refused(StoreLink::connected));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_scan_refused(StoreLink::loses_responses)), "");
+}
+
 using KnownIssueFutureTable = Leadership;
 
 TEST_F(KnownIssueFutureTable, TablesContinueAfterARestartWithAnEarlierClock) {
@@ -379,8 +423,8 @@ TEST_F(KnownIssueFutureTable, TablesContinueAfterARestartWithAnEarlierClock) {
   now.grid -= 1h;
   restart_all_nodes();
   run_for(30s);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_GT(nodes[0].coordinator->get_state().tables.get_newest_version(), version + 1), "");
+  const std::uint64_t newest_version = get_leader().get_state().tables.get_newest_version();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(newest_version, version + 1), "");
 }
 
 TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {

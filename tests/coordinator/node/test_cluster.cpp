@@ -111,8 +111,9 @@ void TestCluster::apply_held_requests() {
   }
 }
 
+/// Inputs continue after a test steps the grid clock back.
 void TestCluster::send_inputs() {
-  if (now.grid - input_time_ < 100ms) {
+  if (std::chrono::abs(now.grid - input_time_) < 100ms) {
     return;
   }
   input_time_ = now.grid;
@@ -169,7 +170,7 @@ void TestCluster::send_trace() {
 }
 
 void TestCluster::send_telemetry() {
-  if (has_telemetry && now.grid - telemetry_time_ >= telemetry_period) {
+  if (has_telemetry && std::chrono::abs(now.grid - telemetry_time_) >= telemetry_period) {
     telemetry_time_ = now.grid;
     wire::Message message;
     wire::UnitTelemetry& telemetry = *message.mutable_unit_telemetry();
