@@ -6,3 +6,5 @@
 - **Fix:** Each change is saved. A banner requests a reload if an address is new.
 - **Rejected:** An automatic reload discards an operator's input, and a wider policy lets the token be sent to any host.
 - **Test:** `saves changed coordinator URLs, and requests a reload for an added one`.
+- **Second fix:** A new sign-in hid the banner, although the page's policy was unchanged. The banner now compares with the first sign-in
+  since the load. It still misses a move between the load and that sign-in.

@@ -10,7 +10,11 @@ export interface Session {
   canOperate: boolean;
   grid: Grid;
   initialStatus: TimedStatus;
+  /** The coordinators at the first sign-in since the page loaded. */
+  initialCoordinatorUrls: string[];
 }
+
+let initialCoordinatorUrls: string[] | undefined;
 
 export const SessionContext = createContext<Session | undefined>(undefined);
 export const StatusContext = createContext<TimedStatus | undefined>(undefined);
@@ -32,12 +36,14 @@ export async function openSession(token: string): Promise<Session> {
   const grid = await client.readJson<Grid>("/grid", { feeder_limit: 0 });
   sessionStorage.setItem("token", token);
   saveCoordinatorUrls(initialStatus.status.coordinator_urls);
+  initialCoordinatorUrls ??= initialStatus.status.coordinator_urls;
   return {
     client,
     account: initialStatus.status.account,
     canOperate: initialStatus.status.access === "operator",
     grid,
     initialStatus,
+    initialCoordinatorUrls,
   };
 }
 

@@ -50,7 +50,7 @@ function useRoute() {
 
 /** The page's Content-Security-Policy permits only the coordinators of the time when it loaded. */
 function ReloadBanner() {
-  const initialUrls = useSession().initialStatus.status.coordinator_urls;
+  const initialUrls = useSession().initialCoordinatorUrls;
   const addedUrls = useStatus().status.coordinator_urls.filter((url) => !initialUrls.includes(url));
   if (addedUrls.length === 0) return null;
   return (

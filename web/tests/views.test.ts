@@ -26,6 +26,10 @@ test("saves changed coordinator URLs, and requests a reload for an added one", a
     .poll(() => page.evaluate(() => sessionStorage.getItem("coordinator_urls")))
     .toBe(JSON.stringify(coordinatorUrls));
   await expectText(page.getByRole("banner"), /Reload .* https:\/\/coordinator-3\.test/);
+  await clickButton(page, "Sign out");
+  await page.getByLabel("token").fill("operator");
+  await clickButton(page, "Sign in");
+  await expectText(page.getByRole("banner"), /Reload .* https:\/\/coordinator-3\.test/);
   await page.reload();
   await expectText(page.getByRole("banner"), "Ana (operator)");
   expect(await page.getByRole("banner").innerText()).not.toContain("Reload");
