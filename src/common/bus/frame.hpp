@@ -34,7 +34,7 @@ inline constexpr std::uint32_t untimed_opening_flag = 1U << 28;
 inline constexpr std::uint32_t interrupted_breaker_flag = 1U << 27;
 /// See `Sample::unobserved_breakers`. It is the lowest flag.
 inline constexpr std::uint32_t unobserved_breaker_flag = 1U << 26;
-/// Release 0.2.0 takes these bits for a part of the count, so they are stored and sent apart.
+/// A frame never has these bits.
 inline constexpr std::uint32_t extended_breaker_flags =
     unexplained_opening_flag | untimed_opening_flag | interrupted_breaker_flag |
     unobserved_breaker_flag;

@@ -22,7 +22,8 @@ std::size_t get_reading_index(FeederId feeder, GridTime time) {
          to_index(feeder) % block_size;
 }
 
-/// It is no sample instant, so release 0.2.0, which shares the file during an upgrade, ignores it.
+/// A gateway of the previous release, which shares the file during an upgrade, writes a reading's
+/// `extended_breaker_flags` only to a copy in the last lane, with this stamp.
 std::int64_t get_extended_stamp(GridTime time) { return to_nanoseconds(time) + 1; }
 
 void set_posted_bit(BusLayout::PostedBits& bits, std::size_t feeder) {
@@ -57,17 +58,12 @@ std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane)
 
 void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading,
                               std::size_t lane) {
+  // Readers decode the sign of a zero load, so it must agree with the flags.
+  Reading stored = encode_reading(reading);
+  stored.breaker = reading.breaker;
   lanes.at(lane)
       .readings.at(get_reading_index(feeder, time))
-      .write_value(to_nanoseconds(time), encode_reading(reading));
-}
-
-void BusLayout::write_extended_reading(FeederId feeder, GridTime time, const Reading& reading) {
-  // The copy is written first, so a reader that finds the reading finds its copy too.
-  lanes.back()
-      .readings.at(get_reading_index(feeder, time))
-      .write_value(get_extended_stamp(time), reading);
-  write_reading(feeder, time, reading);
+      .write_value(to_nanoseconds(time), stored);
 }
 
 std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) const {

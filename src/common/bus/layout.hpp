@@ -38,10 +38,6 @@ struct BusLayout {
 
   void write_reading(FeederId feeder, GridTime time, const Reading& reading, std::size_t lane = 0);
 
-  /// Unlike `write_reading`, keeps every flag. It needs both lanes, so only a host's sole source
-  /// may call it.
-  void write_extended_reading(FeederId feeder, GridTime time, const Reading& reading);
-
   /// Returns the reading from any lane that has it.
   std::optional<Reading> read_reading(FeederId feeder, GridTime time) const;
 

@@ -16,8 +16,6 @@ namespace {
 constexpr Duration fault_lifetime = 2s;
 constexpr std::size_t max_description_count = 10'000;
 constexpr std::size_t max_displayed_count = 3;
-/// The tag and length of `wire::BreakerStates` in a message.
-constexpr std::size_t body_header_size = 4;
 
 /// By `wire::DeviceKind`.
 constexpr std::array<const char*, wire::DeviceKind_ARRAYSIZE> alarm_ids = {
@@ -97,22 +95,15 @@ bool DeviceMonitor::add_counters(const wire::BreakerStates& report, std::size_t 
 }
 
 void DeviceMonitor::fill_counters(wire::BreakerStates& response) const {
-  std::vector<const wire::BreakerCounter*> counters;
   for (wire::BreakerSummary& breaker : *response.mutable_breakers()) {
     if (const auto entry = counters_.find(breaker.feeder()); entry != counters_.end()) {
-      const wire::BreakerCounter& counter = *counters.emplace_back(&entry->second);
+      const wire::BreakerCounter& counter = entry->second;
+      *response.add_counters() = counter;
       const BreakerState newest = std::ranges::max(
           BreakerState{breaker.operation_count(), breaker.is_open()},
           BreakerState{counter.operation_count(), counter.is_open()}, {}, count_movements);
       breaker.set_operation_count(newest.operation_count);
       breaker.set_is_open(newest.is_open);
-    }
-  }
-  // Only a gateway of release 0.2.0, which ignores them, asks for more breakers than fit.
-  for (const wire::BreakerCounter* counter : counters) {
-    *response.add_counters() = *counter;
-    if (response.ByteSizeLong() + body_header_size > max_message_size) {
-      return response.mutable_counters()->RemoveLast();
     }
   }
 }

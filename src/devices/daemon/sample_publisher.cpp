@@ -35,7 +35,7 @@ void SamplePublisher::write_readings(Stream& stream, const StreamSample& sample,
     // A relay that cannot reach its breaker is blocked, so that the fleet does not count on it.
     const Measurement measurement =
         tracker.is_reachable(now) ? sample.measurements[index] : Measurement();
-    layout_.write_extended_reading(
+    layout_.write_reading(
         stream.feeders[index], sample.time,
         {static_cast<float>(measurement.frequency_hz), static_cast<float>(measurement.voltage_pu),
          static_cast<float>(measurement.load_mw), pack_breaker_status(tracker, sample.time, now)});

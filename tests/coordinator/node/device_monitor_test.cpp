@@ -42,21 +42,19 @@ TEST(DeviceMonitor, AnswersWithTheCountersThatAnotherGatewayReported) {
   }
   EXPECT_FALSE(monitor.add_counters(report, 99'000));
   ASSERT_TRUE(monitor.add_counters(report, 100'000));
-  // A gateway asks for 24 breakers, and one of release 0.2.0 for 64.
-  for (const int breaker_count : {24, 64}) {
-    wire::Message message;
-    wire::BreakerStates& response = *message.mutable_breaker_states();
-    for (int index = 0; index < breaker_count; ++index) {
-      response.add_breakers()->set_feeder(99'000 + index);
-    }
-    response.mutable_breakers(0)->set_operation_count(large_value + 1);
-    monitor.fill_counters(response);
-    EXPECT_EQ(response.breakers(0).operation_count(), large_value + 1);
-    EXPECT_EQ(response.breakers(1).operation_count(), large_value);
-    EXPECT_TRUE(response.breakers(1).is_open());
-    EXPECT_EQ(response.counters_size() == breaker_count, breaker_count == 24);
-    EXPECT_LE(message.ByteSizeLong(), max_message_size);
+  constexpr int breaker_count = 24;  // A gateway's largest request.
+  wire::Message message;
+  wire::BreakerStates& response = *message.mutable_breaker_states();
+  for (int index = 0; index < breaker_count; ++index) {
+    response.add_breakers()->set_feeder(99'000 + index);
   }
+  response.mutable_breakers(0)->set_operation_count(large_value + 1);
+  monitor.fill_counters(response);
+  EXPECT_EQ(response.breakers(0).operation_count(), large_value + 1);
+  EXPECT_EQ(response.breakers(1).operation_count(), large_value);
+  EXPECT_TRUE(response.breakers(1).is_open());
+  EXPECT_EQ(response.counters_size(), breaker_count);
+  EXPECT_LE(message.ByteSizeLong(), max_message_size);
 }
 
 }  // namespace
