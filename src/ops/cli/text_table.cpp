@@ -15,8 +15,9 @@ constexpr std::size_t max_listed_count = 24;
 
 bool is_time_key(const std::string& key) {
   static const std::set<std::string> time_keys = {
-      "activation_s",      "checked_s", "cleared_s", "committed_s", "created_s", "decided_s",
-      "inhibited_until_s", "onset_s",   "opened_s",  "raised_s",    "start_s",   "time_s"};
+      "activation_s", "checked_s",         "cleared_s", "closed_s", "committed_s", "created_s",
+      "decided_s",    "inhibited_until_s", "onset_s",   "opened_s", "raised_s",    "start_s",
+      "time_s"};
   return time_keys.contains(key);
 }
 

@@ -147,6 +147,8 @@ TEST_F(OperatorCommands, ClosingsShowTheOutageAndAreArchived) {
   cluster.close_breaker(FeederId{0});
   cluster.advance_time(70s);
   EXPECT_THAT(run_zomara("closings"), testing::ContainsRegex("F001 +1 +external .* 12"));
+  EXPECT_THAT(run_zomara("closings"),
+              testing::ContainsRegex("closed_utc .*\n[-0-9]+T[:.0-9]+Z +F001"));
   EXPECT_THAT(run_zomara("closings --csv"), HasSubstr(R"(,12,external,"F001")"));
   run_zomara("archive --keep-days 0 " + (directory / "archive.json").string());
   const Json archive = Json::parse(read_file(directory / "archive.json"));
