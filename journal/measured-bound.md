@@ -44,12 +44,17 @@ Later columns omit the faults that had cleared. The wrong guess was that the cou
 would separate them by 80 ms: the decay of the subtransient flux cancels the rotor's first movement.
 Requiring the margin to grow rejected one more fault, and was dropped.
 
-So a meter's breaker position confirms or vetoes the trip at 40 ms. With no meters, the trip waits
-until 140 ms for a margin of 15, and the schedule of cut-off relays moves with it. 3 of 48 such
-faults then open feeders. The cost with no meters is 100 ms of relief time, and about ten old
-scenarios with two or three events within 150 ms, which fall to about 48.7 Hz or miss the amount.
-One fault that blacks out the grid was judged worse. Ending the wait at a further event saved one of
-those scenarios and collapsed `fault-before-trip-is-sized`, so it was dropped.
+So a meter's breaker position confirms or vetoes the trip at 40 ms. With no meters there are two options:
+
+| With no meters | Such faults that open feeders | Cost |
+|---|---|---|
+| Shed at 40 ms, as the votes say | 16 of 24 | None |
+| Wait until 140 ms for a margin of 15, and move the schedule of cut-off relays (commit 68c7bb8a) | 3 of 48 | 100 ms of relief time for every trip. Ten scenarios with two or three events within 150 ms fall as low as 48.1 Hz or miss the amount |
+
+Ending the wait at a further event saved one of those scenarios and collapsed `fault-before-trip-is-sized`.
+The wait was landed and then removed: it broke promises that the last release keeps, for every deployment
+with no meters, to reduce a failure that meters remove. The failure is still open there. The rates of
+false openings in this file were measured with the wait.
 
 ## Cut-off relays
 

@@ -13,10 +13,6 @@ constexpr double min_flow_share = 0.6;
 /// Beyond what their units gave, the flows of several trips absorb under this much Mvar.
 constexpr double max_trips_mvar_per_mw = 0.1;
 
-/// A resistive fault at a power station can draw its unit's output. By `confirmation_count`, 95%
-/// of trips have this `Location::trip_margin`, and 5% of such faults (journal/measured-bound.md).
-constexpr double unmetered_trip_margin = 15;
-
 }  // namespace
 
 /// Whether a signal besides the size of the flows shows that `unit` has tripped.
@@ -25,14 +21,8 @@ bool DeficitTracker::has_second_signal(const Disturbance& disturbance, std::uint
       breakers_.get_position(unit, disturbance.first_index) == UnitBreaker::open) {
     return true;
   }
-  if (!disturbance.is_single_jump()) {
-    return disturbance.is_certain_trip();
-  }
-  // With meters, cut-off relays expect a round before the course of the flows can show a trip.
-  // The first sample of a clearing has no jump yet, and can raise the margin by itself.
-  return options_.unit_meters || (disturbance.location->trip_margin > unmetered_trip_margin &&
-                                  disturbance.earlier_trip_margin > certain_trip_margin &&
-                                  (disturbance.is_tabled || !disturbance.size));
+  // Cut-off relays expect a round before the course of the flows can show a trip.
+  return disturbance.is_single_jump() || disturbance.is_certain_trip();
 }
 
 StepEvidence DeficitTracker::describe_step(const Disturbance& disturbance) const {

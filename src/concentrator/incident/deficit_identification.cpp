@@ -400,7 +400,7 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
     // Their baseline cannot follow an oscillation, unless it is the slow swing after a shed.
     const bool is_baseline_valid = now - get_last_shed_index() < ShedSchedule::overshoot_count ||
                                    has_steady_baseline(disturbance);
-    return options_.unit_meters && is_baseline_valid && location.output && location.other_mw == 0 &&
+    return is_baseline_valid && location.output && location.other_mw == 0 &&
            location.flow_mw < max_flow_ratio * location.output->mean_mw &&
            location.units.size() == 1 && disturbance.is_single_jump() && model != models_.end() &&
            votes_.supports_trip(*model, location.units[0], disturbance.last_index, sample_count);

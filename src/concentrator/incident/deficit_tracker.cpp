@@ -412,9 +412,6 @@ void DeficitTracker::add_frame(BusFrame frame) {
     return;
   }
   playback_.add_frame(trace_);
-  if (!disturbances_.empty()) {
-    disturbances_.back().earlier_trip_margin = disturbances_.back().get_location().trip_margin;
-  }
   has_new_evidence_ = true;
   while (!disturbances_.empty() && index - disturbances_.front().last_index > retention_count) {
     disturbances_.pop_front();

@@ -98,7 +98,6 @@ struct Disturbance {
   /// The flows fit a step of power that no generation explains. It is a resistive fault, unless it
   /// outlasts the longest one.
   bool is_deferred = false;
-  double earlier_trip_margin = 0;  ///< `Location::trip_margin` one sample before.
   double fault_mva = 0;          ///< What the flows showed before its last jump, if it has several.
   bool has_drawn_power = false;  ///< That was a loss of power which no generation explains.
   /// The bus with the deepest dip, if its first jump was a line fault. A later loss can hide that.

@@ -76,7 +76,6 @@ struct ShedSchedule {
 
   explicit ShedSchedule(const SystemOptions& options)
       : standalone_loss_mw(options.standalone_loss_mw),
-        has_unit_meters(options.unit_meters),
         jump_count(
             count_samples(from_seconds(options.measurement_window_cycles / options.nominal_hz)) +
             (get_interpolation_delay(options.frames_per_s) > 0s ? 2 : 1)),
@@ -98,7 +97,7 @@ struct ShedSchedule {
     if (rocof_hz_per_s < urgent_hz_per_s) {
       return std::max(signature_length - get_visible_count(), confirmation_count);
     }
-    return is_tabled && has_unit_meters ? jump_count : confirmation_count;
+    return is_tabled ? jump_count : confirmation_count;
   }
 
   /// From the fleet's sample until every relay has measured an opening, if the network works. Two
@@ -130,8 +129,6 @@ struct ShedSchedule {
   }
 
   double standalone_loss_mw;
-  /// Without them, the first samples cannot tell a trip from a resistive fault at its bus.
-  bool has_unit_meters;
   int jump_count;          ///< The frequency samples that one phase jump disturbs.
   int confirmation_count;  ///< By then the fall of frequency tells a loss from a phase jump.
   int min_breaker_count;

@@ -198,22 +198,22 @@ TEST(Study, RestoreIsRefusedEarlyAndClosesBreakersLater) {
   EXPECT_EQ(record.breakers.back().operation, BreakerOperation::close);
 }
 
-/// `name` is a file of tests/sim/study/scenarios.
-Verdict study_with_meters_and_no_backup_trip(const std::string& name) {
-  Scenario scenario = load_source_scenario("tests/sim/study/scenarios/" + name);
+/// `path` is relative to tests/sim/study.
+Verdict study_with_meters_and_no_backup_trip(const std::string& path) {
+  Scenario scenario = load_source_scenario("tests/sim/study/" + path);
   scenario.options.backup_trip = false;
   return judge_study(scenario);
 }
 
 TEST(KnownIssueStudy, CutOffRelaysErrWithMetersAndNoBackupTrip) {
-  EXPECT_TRUE(has_each_kind(
-      study_with_meters_and_no_backup_trip("cut-off-relays-oversize-trip-after-load-drop.toml"),
-      {"over_shed"}));
+  EXPECT_TRUE(has_each_kind(study_with_meters_and_no_backup_trip(
+                                "known_failures/cut-off-relays-oversize-trip-after-load-drop.toml"),
+                            {"over_shed"}));
 }
 
 TEST(Study, RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline) {
   const Verdict verdict =
-      study_with_meters_and_no_backup_trip("cheapest-cut-off-relay-stays-closed.toml");
+      study_with_meters_and_no_backup_trip("scenarios/cheapest-cut-off-relay-stays-closed.toml");
   EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
 }
 
