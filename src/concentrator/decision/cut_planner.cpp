@@ -12,6 +12,10 @@ using Phase = IncidentDeficit::Phase;
 /// The lower bound is this many standard deviations under the estimate, a risk of 1 in 160.
 constexpr double bound_sigmas = 2.5;
 
+/// Once the estimate no longer improves, an under-shed is final too, and a risk of 1 in 6 is taken.
+constexpr double final_bound_sigmas = 1;
+constexpr int final_estimate_count = count_samples(4s);
+
 /// Governors that have responded before the cut overshoot and swing back, which a later opening
 /// damps. Up to this share of the cut therefore waits, until this long before the incident ends.
 constexpr double max_postponed_share = 0.07;
@@ -115,7 +119,8 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                       (may_postpone ? max_postponed_share * deficit_mw : 0) -
                       header.reserve_credit() * header.dependable_reserve_mw();
   // What has opened unread is part of the cut, and the tolerance applies to all of it.
-  request.limit_mw = add_tolerance(deficit_mw - bound_sigmas * incident_.net.sigma_mw) -
+  const double sigmas = age < final_estimate_count ? bound_sigmas : final_bound_sigmas;
+  request.limit_mw = add_tolerance(deficit_mw - sigmas * incident_.net.sigma_mw) -
                      (deficit_mw - incident_.net.mean_mw);
   request.reach_mw = compute_reach_mw(estimator);
   const CutProgress progress = sum_progress(entries, request.reach_mw);

@@ -35,6 +35,12 @@ constexpr double unbounded_jump_mw = 1e3;
 /// What remains of a step that a trip explains: the errors of its telemetry.
 constexpr double explained_jump_mw = 2;
 
+/// If the balance contradicts that by this many standard deviations, the remainder may be any size.
+constexpr double remainder_sigmas = 4;
+
+/// The logarithm of the odds against a second event at the time of a trip.
+constexpr double remainder_log_odds = 3;
+
 /// Line losses are computed again once a source's size has changed by this share.
 constexpr double source_change_share = 0.1;
 
@@ -201,7 +207,24 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
                      step.has_trip ? explained_jump_mw : unbounded_jump_mw,
                      step.kind == PowerStep::Kind::unread});
   }
-  return {fit_levels(equations, jumps), first_step};
+  Result result{fit_levels(equations, jumps), first_step};
+  // Another loss may have come with a trip, or hidden in its swing.
+  int remainder_count = 0;
+  for (Eigen::Index index = 0; index < std::ssize(jumps); ++index) {
+    const double learned_variance =
+        std::pow(jumps[index].sigma_mw, 2) - result.fit.covariance(index, index);
+    if (steps[first_step + index].has_trip &&
+        std::abs(result.fit.jumps_mw[index]) >
+            remainder_sigmas * std::sqrt(std::max(learned_variance, 0.0))) {
+      jumps[index].sigma_mw = unbounded_jump_mw;
+      ++remainder_count;
+    }
+  }
+  if (remainder_count > 0) {
+    result.fit = fit_levels(equations, jumps);
+    result.fit.log_likelihood -= remainder_log_odds * remainder_count;
+  }
+  return result;
 }
 
 }  // namespace zomara

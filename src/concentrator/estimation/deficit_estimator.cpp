@@ -192,9 +192,14 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   }
   std::erase_if(trips_,
                 [&](const TrippedUnit& trip) { return newest - trip.index > retention_count; });
-  for (PowerStep& step : steps_) {
-    step.is_final |= newest - step.last_index > final_count ||
-                     step.before_index < history.front().index + schedule_.jump_count;
+  // A step stays open with one that closely follows it, because their errors cancel.
+  SampleIndex open_index = std::numeric_limits<SampleIndex>::max();
+  for (auto step = steps_.rbegin(); step != steps_.rend(); ++step) {
+    const SampleIndex age = newest - step->last_index;
+    const bool is_linked = open_index - step->last_index < ShedSchedule::max_fault_count;
+    step->is_final |= age > (is_linked ? 2 : 1) * final_count ||
+                      step->before_index < history.front().index + schedule_.jump_count;
+    open_index = step->is_final ? open_index : step->before_index;
   }
   const bool is_settled = steps_.empty() || steps_.back().last_index + 1 < newest - missing_count;
   if (is_in_fault()) {
@@ -210,7 +215,8 @@ void DeficitEstimator::add_frame(GridFrame frame) {
     begin_step(Kind::unread, newest);
   }
   fit_steps();
-  if (!is_in_fault() && detect_step()) {
+  if (const std::optional<SampleIndex> onset = is_in_fault() ? std::nullopt : detect_step()) {
+    begin_step(Kind::unlocated, *onset);
     fit_steps();
   }
   check_claims();
@@ -223,6 +229,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
       fit_steps();
     }
   }
+  review_trips();
 }
 
 }  // namespace zomara

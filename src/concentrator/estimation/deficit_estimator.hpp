@@ -70,18 +70,22 @@ class DeficitEstimator {
   void update_models();
   void fit_steps();
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);
-  bool detect_step();
+  std::optional<SampleIndex> detect_step() const;
   void classify_step(PowerStep& step);
   void begin_fault(std::vector<std::size_t> zone);
   void track_fault(PowerStep& step);
 
   void add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index, bool is_inferred);
+  bool erase_inferred_trips(SampleIndex index);
   void remove_inferred_trips(SampleIndex index);
   SampleIndex find_trip_index(std::uint32_t unit) const;
   void check_claims();
   bool is_claim_confirmed(const TripClaim& claim) const;
   PowerEstimate sum_recent_steps(SampleIndex index) const;
-  void infer_trips(PowerStep& step, const BusResiduals& residuals);
+  void find_candidates(PowerStep& step, const BusResiduals& residuals) const;
+  double assume_trips(PowerStep& step, unsigned mask);
+  void infer_trips(PowerStep& step);
+  void review_trips();
   void apply_unit_status();
 
   const Grid* grid_;

@@ -35,8 +35,12 @@ constexpr double max_dip_pu_per_load = 0.4;
 /// Falling voltage relieves at most two thirds of a step, and the rotors give the rest.
 constexpr double min_pickup_share = 0.2;
 
-/// A fault has cleared once its bus has regained this share of its dip.
-constexpr double cleared_share = 0.5;
+/// The loss of the largest unit leaves its bus more than this share of its voltage.
+constexpr double max_fault_voltage_ratio = 0.8;
+
+/// A fault has cleared once its bus has regained this share of its dip in two samples. Units that
+/// trip at the clearing withhold the rest.
+constexpr double cleared_share = 0.3;
 
 /// Two switchings can add up to a small step, so its own bus must show nearly the resolution.
 constexpr double min_small_flow_share = 0.9;
@@ -77,7 +81,8 @@ void DeficitEstimator::begin_step(Kind kind, SampleIndex first_index) {
 }
 
 /// A step shows as innovations of one sign in the newest samples, or as a dip of some voltage.
-bool DeficitEstimator::detect_step() {
+/// Returns its first sample.
+std::optional<SampleIndex> DeficitEstimator::detect_step() const {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex newest = history.back().index;
   const std::vector<double>& innovations = result_.fit.innovations;
@@ -109,10 +114,7 @@ bool DeficitEstimator::detect_step() {
       }
     }
   }
-  if (is_detected) {
-    begin_step(Kind::unlocated, newest - onset_age);
-  }
-  return is_detected;
+  return is_detected ? std::optional(newest - onset_age) : std::nullopt;
 }
 
 void DeficitEstimator::classify_step(PowerStep& step) {
@@ -126,7 +128,8 @@ void DeficitEstimator::classify_step(PowerStep& step) {
     return;
   }
   step.has_pickup = residuals->pickup_mw > min_pickup_share * step.size.mean_mw;
-  infer_trips(step, *residuals);
+  find_candidates(step, *residuals);
+  infer_trips(step);
   residuals = step.has_trip ? read_residuals() : residuals;
   double moved_mw = std::abs(step.size.mean_mw);
   double unknown_mvar = model_mvar_error_share * residuals->modelled_mvar;
@@ -148,6 +151,15 @@ void DeficitEstimator::classify_step(PowerStep& step) {
                        min_dip_pu + max_dip_pu_per_load * moved_mw / load_mw;
   if (step.kind != Kind::cleared && (absorbs_mvar || has_dip)) {
     return begin_fault(residuals->list_zone(bus));
+  }
+  // A resistive fault absorbs few Mvar, but draws more than any source gave, at a low voltage.
+  const Eigen::VectorXd ratios =
+      find_by_index(recorder_.get_history(), step.last_index + 1)
+          ->voltages_pu.cwiseQuotient(
+              find_by_index(recorder_.get_history(), step.before_index)->voltages_pu);
+  if (step.kind != Kind::cleared && ratios.minCoeff(&bus) < max_fault_voltage_ratio &&
+      (step.has_trip ? !step.has_pickup : step.size.mean_mw > step.supply_mw)) {
+    return begin_fault(residuals->list_zone(static_cast<Eigen::Index>(residuals->zones[bus])));
   }
   const double size_mw = std::abs(step.size.mean_mw);
   Eigen::VectorXd flows_mw = std::copysign(1.0, step.size.mean_mw) * residuals->drawn_mva.real();
@@ -184,6 +196,7 @@ void DeficitEstimator::begin_fault(std::vector<std::size_t> zone) {
   steps_.back().follows_fault = true;
   steps_.back().last_index = get_newest_index();
   steps_.back().zone.clear();
+  steps_.back().candidates.clear();
   fault_zone_ = std::move(zone);
 }
 

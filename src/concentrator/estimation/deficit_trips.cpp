@@ -38,6 +38,16 @@ constexpr double supplied_log_odds = -2;
 constexpr double certain_log_odds = 11;
 constexpr int max_course_count = 6;
 
+/// Each subset of a step's candidates costs one fit.
+constexpr std::size_t max_candidate_count = 3;
+
+/// Trips are tested again at this interval, for one swing of the slowest machine.
+constexpr int review_period_count = count_samples(100ms);
+constexpr int max_review_count = count_samples(1200ms);
+
+/// The error of a governor's modelled response.
+constexpr double governor_error_share = 0.2;
+
 }  // namespace
 
 void DeficitEstimator::add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index,
@@ -53,6 +63,16 @@ void DeficitEstimator::add_trip(std::uint32_t unit, SampleIndex index, SampleInd
     const double unknown_mw = states_.get_states()[unit].is_online ? output.mean_mw / 4 : 0;
     output = states_.predict_output(unit, to_sample_time(index))
                  .value_or(PowerEstimate{output.mean_mw, std::hypot(output.sigma_mw, unknown_mw)});
+    // Telemetry's trend does not predict a governor.
+    const BalanceSample* scan =
+        find_by_index(history, to_sample_index(states_.get_telemetry_time()));
+    const double governor_mw =
+        scan == nullptr ? 0 : values.model.governor_mw - scan->units[unit].model.governor_mw;
+    if (const UnitStates::State& state = states_.get_states()[unit];
+        state.is_online && std::abs(governor_mw) > output.sigma_mw) {
+      output = {state.output_mw + governor_mw,
+                std::hypot(output.sigma_mw, governor_error_share * governor_mw)};
+    }
   }
   const auto position = std::ranges::upper_bound(trips_, index, {}, &TrippedUnit::index);
   trips_.insert(position, {unit, index, sample->index, output, is_inferred});
@@ -60,16 +80,20 @@ void DeficitEstimator::add_trip(std::uint32_t unit, SampleIndex index, SampleInd
   swing_model_->set_trip(unit, index);
 }
 
+/// Returns whether there were any. The fit is then out of date.
+bool DeficitEstimator::erase_inferred_trips(SampleIndex index) {
+  return std::erase_if(trips_, [&](const TrippedUnit& trip) {
+           const bool is_removed = trip.is_inferred && trip.index == index;
+           if (is_removed) {
+             recorder_.get_units().set_trip(trip.unit, std::nullopt);
+             swing_model_->set_trip(trip.unit, std::nullopt);
+           }
+           return is_removed;
+         }) > 0;
+}
+
 void DeficitEstimator::remove_inferred_trips(SampleIndex index) {
-  const std::size_t count = std::erase_if(trips_, [&](const TrippedUnit& trip) {
-    const bool is_removed = trip.is_inferred && trip.index == index;
-    if (is_removed) {
-      recorder_.get_units().set_trip(trip.unit, std::nullopt);
-      swing_model_->set_trip(trip.unit, std::nullopt);
-    }
-    return is_removed;
-  });
-  if (count > 0) {
+  if (erase_inferred_trips(index)) {
     for (PowerStep& step : steps_) {
       step.has_trip &= step.first_index != index;
     }
@@ -178,11 +202,12 @@ void DeficitEstimator::check_claims() {
   });
 }
 
-/// The model of a tripped unit still runs, so its bus seems to draw all of the model's output. The
-/// balance must then be better explained with the unit off than with a step of any size.
-void DeficitEstimator::infer_trips(PowerStep& step, const BusResiduals& residuals) {
+/// A trip lowers the export of its bus by the unit's output, which `residuals` measure against the
+/// unit's running model.
+void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& residuals) const {
   const BalanceHistory& history = recorder_.get_history();
   const BalanceSample& before = *find_by_index(history, step.before_index);
+  const auto count = history.back().index - step.last_index;
   const double largest_mw = residuals.drawn_mva.real().maxCoeff();
   std::map<std::size_t, std::pair<double, std::uint32_t>> candidates;  // By zone, with its misfit.
   for (std::uint32_t unit = 0; unit < before.units.size(); ++unit) {
@@ -190,42 +215,111 @@ void DeficitEstimator::infer_trips(PowerStep& step, const BusResiduals& residual
       continue;
     }
     const BusId bus = grid_->units[unit].bus;
+    const std::size_t zone = residuals.zones[to_index(bus)];
     const double drawn_mw = residuals.get_drawn_mva(bus).real();
     const double output_mw = before.units[unit].get_model_mw();
-    const double ratio =
-        (drawn_mw - history.back().units[unit].get_model_mw() + output_mw) / output_mw;
-    if (output_mw > get_resolution_mw() && drawn_mw > min_distinct_share * largest_mw &&
-        ratio > min_flow_ratio && ratio < max_flow_ratio) {
+    double fall_mw = drawn_mw + output_mw;
+    for (auto sample = history.end() - count; sample != history.end(); ++sample) {
+      fall_mw -= sample->units[unit].get_model_mw() / static_cast<double>(count);
+    }
+    // Load that has dropped at the bus, and returns, lowers the export too.
+    double dropped_mw = 0;
+    for (const PowerStep& earlier : steps_) {
+      if (&earlier != &step && std::ranges::count(earlier.zone, to_index(bus)) > 0) {
+        dropped_mw = std::max(0.0, dropped_mw - earlier.size.mean_mw);
+      }
+    }
+    const double ratio = fall_mw / output_mw;
+    if (output_mw > get_resolution_mw() && output_mw > max_flow_ratio * dropped_mw &&
+        std::max(drawn_mw, fall_mw) > min_distinct_share * largest_mw && ratio > min_flow_ratio &&
+        ratio < max_flow_ratio) {
       const std::pair candidate(std::abs(std::log(ratio)), unit);
-      const auto entry = candidates.emplace(residuals.zones[to_index(bus)], candidate).first;
+      const auto entry = candidates.emplace(zone, candidate).first;
       entry->second = std::min(entry->second, candidate);
     }
   }
-  if (candidates.empty()) {
+  std::multimap<double, std::uint32_t> ranking;
+  for (const auto& [zone, candidate] : candidates) {
+    ranking.insert(candidate);
+  }
+  step.candidates.clear();
+  for (const auto& [misfit, unit] : ranking) {
+    if (step.candidates.size() < max_candidate_count) {
+      step.candidates.push_back(unit);
+    }
+  }
+}
+
+/// Replaces the inferred trips of `step` by its candidates in `mask`. Returns the logarithm of the
+/// odds of that explanation, up to a constant.
+double DeficitEstimator::assume_trips(PowerStep& step, unsigned mask) {
+  erase_inferred_trips(step.first_index);
+  for (std::size_t index = 0; index < step.candidates.size(); ++index) {
+    if ((mask >> index & 1U) != 0) {
+      add_trip(step.candidates[index], step.first_index, step.before_index, true);
+    }
+  }
+  step.has_trip = std::ranges::count(trips_, step.first_index, &TrippedUnit::index) > 0;
+  fit_steps();
+  const bool is_supplied = step.size.mean_mw < step.supply_mw + step.size.sigma_mw;
+  return result_.fit.log_likelihood -
+         (step.has_trip ? 0 : (is_supplied ? supplied_log_odds : unsupplied_log_odds));
+}
+
+/// Chooses the candidates without which the balance is best explained. The model of a tripped unit
+/// swings while its bus does not, so the evidence grows with each sample.
+void DeficitEstimator::infer_trips(PowerStep& step) {
+  const SampleIndex newest = get_newest_index();
+  std::erase_if(step.candidates, [&](std::uint32_t unit) {
+    const auto trip = std::ranges::find(trips_, unit, &TrippedUnit::unit);
+    return recorder_.get_units().is_metered(recorder_.get_history().back(), unit) ||
+           (trip == trips_.end() ? !recorder_.get_units().is_online(unit, newest)
+                                 : !trip->is_inferred || trip->index != step.first_index);
+  });
+  if (step.candidates.empty()) {
     return;
   }
-  const bool is_supplied =
-      step.supply_mw >
-      min_flow_ratio * before.units[candidates.begin()->second.second].get_model_mw();
-  const double other_log_likelihood =
-      result_.fit.log_likelihood - (is_supplied ? supplied_log_odds : unsupplied_log_odds);
-  for (const auto& [zone, candidate] : candidates) {
-    add_trip(candidate.second, step.first_index, step.before_index, true);
+  std::vector<double> scores(std::size_t{1} << step.candidates.size());
+  scores[0] = assume_trips(step, 0);
+  const double supply_mw = step.supply_mw;
+  for (unsigned mask = 1; mask < scores.size(); ++mask) {
+    scores[mask] = assume_trips(step, mask);
   }
-  step.has_trip = true;
-  fit_steps();
-  const double log_odds = result_.fit.log_likelihood - other_log_likelihood;
-  if (log_odds < 0) {
-    return remove_inferred_trips(step.first_index);
+  const auto best = static_cast<unsigned>(std::ranges::max_element(scores) - scores.begin());
+  if (best + 1 < scores.size()) {
+    assume_trips(step, best);
   }
-  const SampleIndex age = history.back().index - step.last_index;
+  double output_mw = 0;
+  int nearby_count = 0;
+  for (const TrippedUnit& trip : trips_) {
+    output_mw += trip.index == step.first_index ? trip.output.mean_mw : 0;
+    nearby_count += std::abs(trip.index - step.first_index) <= max_course_count ? 1 : 0;
+  }
+  const SampleIndex age = newest - step.last_index;
+  // One fault imitates a trip at one station only.
+  const bool is_distinct = nearby_count > 1 || scores[best] - scores[0] > certain_log_odds;
   step.has_certain_trip =
-      step.follows_fault ? age >= max_course_count && !is_supplied &&
-                               has_frequency_fallen(step.before_index, trips_.back().output.mean_mw)
-                         : age >= max_course_count || (age > 1 && log_odds > certain_log_odds);
+      best != 0 &&
+      (step.has_certain_trip ||
+       (step.follows_fault
+            ? age >= max_course_count && supply_mw < min_flow_ratio * output_mw &&
+                  has_frequency_fallen(step.before_index, output_mw)
+            : step.has_pickup && (age >= max_course_count || (age > 1 && is_distinct))));
   for (TrippedUnit& trip : trips_) {
-    trip.is_certain = trip.index != step.first_index || !trip.is_inferred ? trip.is_certain
-                                                                          : step.has_certain_trip;
+    if (trip.is_inferred && trip.index == step.first_index) {
+      trip.is_certain = step.has_certain_trip;
+    }
+  }
+}
+
+/// Tests the trips of recent steps again, with the samples that have followed them.
+void DeficitEstimator::review_trips() {
+  const SampleIndex newest = get_newest_index();
+  for (PowerStep& step : steps_) {
+    const SampleIndex age = newest - step.last_index;
+    if (!step.is_final && age > 0 && age <= max_review_count && newest % review_period_count == 0) {
+      infer_trips(step);
+    }
   }
 }
 
@@ -240,6 +334,11 @@ void DeficitEstimator::apply_unit_status() {
         states_.get_states()[trip.unit].is_online) {
       remove_inferred_trips(trip.index);
     }
+  }
+  for (PowerStep& step : steps_) {
+    std::erase_if(step.candidates, [&](std::uint32_t unit) {
+      return step.first_index + 1 < earliest_scan_index && states_.get_states()[unit].is_online;
+    });
   }
   for (TrippedUnit& trip : trips_) {
     trip.is_certain |= !states_.get_states()[trip.unit].is_online;
@@ -267,6 +366,7 @@ void DeficitEstimator::apply_unit_status() {
     }
     if (best != nullptr) {
       add_trip(unit, best->first_index, best->before_index, false);
+      best->has_trip = true;
     } else {
       units.set_trip(unit, sample.index + 1);
       begin_step(PowerStep::Kind::unread, sample.index + 1);

@@ -27,6 +27,7 @@ struct PowerStep {
   double supply_mw = 0;           ///< An upper bound of the unmetered generation before it.
   std::vector<std::size_t> zone;  ///< The buses of which one has it, if the flows show that.
   std::optional<std::size_t> likely_bus;  ///< The best guess, even if they do not.
+  std::vector<std::uint32_t> candidates;  ///< Unmetered units whose trips the flows allow.
   bool has_pickup = false;                ///< The relays' angles show that the rotors took it up.
   bool has_trip = false;                  ///< The trip of an unmetered unit explains it.
   bool has_certain_trip = false;          ///< No fault explains it as well.

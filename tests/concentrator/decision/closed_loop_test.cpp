@@ -41,6 +41,27 @@ TEST(ClosedLoop, FindsAnUnmeteredTripByPlayback) {
   EXPECT_THAT(run_events(largest_trip, false), HoldsPromises());
 }
 
+TEST(ClosedLoop, FindsTwoUnmeteredTripsThatOverlap) {
+  EXPECT_THAT(run_events("{at_s = 3.916, type = 'unit_trip', unit = 'G01'},"
+                         "{at_s = 3.958, type = 'unit_trip', unit = 'G02'}",
+                         false, "night"),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, FindsALossInTheSwingOfAnUnmeteredTrip) {
+  EXPECT_THAT(run_events("{at_s = 2.925, type = 'unit_trip', unit = 'G01'},"
+                         "{at_s = 3.138, type = 'generation_loss', substation = 'S23', mw = 30}",
+                         false),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, OpensNothingForLoadThatReturnsBesideAnUnmeteredUnit) {
+  EXPECT_THAT(run_events("{at_s = 2.735, type = 'load_step', substation = 'S19', mw = -27},"
+                         "{at_s = 3.237, type = 'load_step', substation = 'S19', mw = 27}",
+                         false, "day"),
+              HoldsPromises());
+}
+
 TEST(ClosedLoop, AddsASecondTrip) {
   EXPECT_THAT(run_events("{at_s = 1.5, type = 'unit_trip', unit = 'G03'},"
                          "{at_s = 3.5, type = 'unit_trip', unit = 'G04'}"),
