@@ -72,6 +72,7 @@ class DeficitEstimator {
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);
   std::optional<SampleIndex> detect_step() const;
   void classify_step(PowerStep& step);
+  bool merge_reversed_steps();
   void begin_fault(std::vector<std::size_t> zone);
   void track_fault(PowerStep& step);
 

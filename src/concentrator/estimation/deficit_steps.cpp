@@ -38,6 +38,12 @@ constexpr double min_pickup_share = 0.2;
 /// The loss of the largest unit leaves its bus more than this share of its voltage.
 constexpr double max_fault_voltage_ratio = 0.8;
 
+/// A fault that draws less of the load than this leaves the playback within its usual error.
+constexpr double min_upsetting_load_share = 0.03;
+
+/// A clearing reverses more of its fault than this. The swing of a tripped unit's model does not.
+constexpr double min_reversed_share = 0.7;
+
 /// A fault has cleared once its bus has regained this share of its dip in two samples. Units that
 /// trip at the clearing withhold the rest.
 constexpr double cleared_share = 0.3;
@@ -127,6 +133,9 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   if (!residuals) {
     return;
   }
+  if (residuals->modelled_mvar > 0 && merge_reversed_steps()) {
+    return;
+  }
   step.has_pickup = residuals->pickup_mw > min_pickup_share * step.size.mean_mw;
   find_candidates(step, *residuals);
   infer_trips(step);
@@ -183,6 +192,39 @@ void DeficitEstimator::classify_step(PowerStep& step) {
     step.kind = is_located ? Kind::located : Kind::unlocated;
   }
   step.may_return = find_lowest_voltage_pu(recorder_.get_history(), step) < fault_voltage_ratio;
+}
+
+/// A shallow fault may show only by its clearing, which reverses it. It has upset the playback like
+/// any other, so the steps since its onset become one. Returns whether the newest step is such a
+/// clearing, and has been removed.
+bool DeficitEstimator::merge_reversed_steps() {
+  const PowerStep& newest = steps_.back();
+  if (newest.kind == Kind::cleared) {
+    return false;
+  }
+  const auto onset = std::find_if(steps_.begin(), steps_.end() - 1, [&](const PowerStep& step) {
+    double mw = step.size.mean_mw;
+    for (const TrippedUnit& trip : trips_) {
+      mw += trip.is_inferred && trip.index == step.first_index ? trip.output.mean_mw : 0;
+    }
+    return newest.first_index - step.first_index <= ShedSchedule::max_fault_count &&
+           (step.kind == Kind::located || step.kind == Kind::unlocated) && !step.has_certain_trip &&
+           mw > min_upsetting_load_share * swing_model_->get_load_mw() &&
+           -newest.size.mean_mw > min_reversed_share * mw;
+  });
+  if (onset == steps_.end() - 1) {
+    return false;
+  }
+  for (auto step = onset; step != steps_.end(); ++step) {
+    erase_inferred_trips(step->first_index);
+  }
+  *onset = {.kind = Kind::cleared,
+            .before_index = onset->before_index,
+            .first_index = onset->first_index,
+            .last_index = get_newest_index(),
+            .follows_fault = true};
+  steps_.erase(onset + 1, steps_.end());
+  return true;
 }
 
 /// The newest step is a fault in `zone`. It may have spoiled the few samples of the step before.

@@ -62,6 +62,13 @@ TEST(ClosedLoop, OpensNothingForLoadThatReturnsBesideAnUnmeteredUnit) {
               HoldsPromises());
 }
 
+TEST(ClosedLoop, OpensNothingForAShallowSagWithALargePhaseJump) {
+  EXPECT_THAT(run_events("{at_s = 1.624, type = 'voltage_sag', substation = 'S31', "
+                         "voltage_pu = 0.889, phase_deg = -23, duration_s = 0.169}",
+                         false, "day"),
+              HoldsPromises());
+}
+
 TEST(ClosedLoop, AddsASecondTrip) {
   EXPECT_THAT(run_events("{at_s = 1.5, type = 'unit_trip', unit = 'G03'},"
                          "{at_s = 3.5, type = 'unit_trip', unit = 'G04'}"),
