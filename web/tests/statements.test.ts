@@ -111,6 +111,12 @@ async function checkTaggedFeeder(page: Page, standIn: StandIn) {
 
 async function checkFeedersFoundClosed(page: Page, standIn: StandIn) {
   await expectText(getPanel(page, "Field checks"), "superseded");
+  // A table omits relays that were cut off for long, so they need not have opened. They rank first.
+  standIn.runCommand("shed", "10");
+  await expect
+    .poll(() => standIn.runCommand("restore").manual_shed.status, LONG_POLL)
+    .toBe("completed");
+  await expect.poll(() => listOpenFeeders(standIn, "S01").length).toBeGreaterThan(1);
   const expectedCount = readStatus(standIn).fleet.open_count - 2;
   const openFeeders = listOpenFeeders(standIn, "S01");
   await isolateSubstation(standIn);
