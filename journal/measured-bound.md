@@ -72,3 +72,9 @@ are resistive, and clear when the fleet would have shed.
 
 Two guesses failed. Requiring a tabled size kept relays with old telemetry closed. Accepting a fall
 after blocked samples changed nothing, because the missed relays had never been blocked.
+
+The first version required a probability of 0.9 for the unit, and gave a fit of the whole trace no
+unmetered generation. Cut-off relays then stayed closed in 2 of the 200 seeds of the sweep tests. A unit now
+needs only to be the more probable source, and a close fit counts the unmetered generation. On 200 fresh
+`short_circuits` seeds from 581000000, the same 9 scenarios open feeders falsely (109 feeders against 107).
+With no backup trip, a relay still stays closed in 4 of 200 `relief` seeds from 571020000, where the last release has none.

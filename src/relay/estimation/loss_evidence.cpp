@@ -7,9 +7,8 @@
 namespace zomara {
 namespace {
 
-// The signatures of 98% of trips on a steady grid name a unit with this probability, and fit within
-// this ratio of their expected error (journal/measured-bound.md).
-constexpr double min_trip_probability = 0.9;
+// The signatures of 98% of trips on a steady grid fit within this ratio of their expected error
+// (journal/measured-bound.md).
 constexpr double max_signature_error_ratio = 1.35;
 
 // No fault fitted a trip's whole trace within the first ratio. 98% of trips fit within the second,
@@ -117,17 +116,10 @@ bool is_interrupted(const LossPosterior& posterior, SampleIndex age, const ShedS
   }) > 0.5;
 }
 
-bool is_close_trip(const IdentifiedLoss& loss, const LossIdentifier& identifier,
-                   double max_error_ratio) {
-  // Old telemetry fixes no size, so it gives a trip no better odds than another source.
-  const GridTime telemetry_time =
-      identifier.get_units_before(loss.onset_index).get_telemetry_time();
-  const bool is_old =
-      loss.onset_index - to_sample_index(telemetry_time) > ShedSchedule::incident_count;
-  const double probability = loss.posterior.sum_probability(
-      [](const LossComponent& item) { return item.unit.has_value(); });
-  return probability > (is_old ? 0.5 : min_trip_probability) &&
-         loss.posterior.find_best_component().error_ratio < max_error_ratio;
+bool is_close_trip(const LossPosterior& posterior, double max_error_ratio) {
+  const double probability =
+      posterior.sum_probability([](const LossComponent& item) { return item.unit.has_value(); });
+  return probability > 0.5 && posterior.find_best_component().error_ratio < max_error_ratio;
 }
 
 }  // namespace
@@ -148,15 +140,18 @@ bool is_loss_within_bound(const IdentifiedLoss& loss, const LossIdentifier& iden
     } else if (posterior.find_best_component().shed_sample > long_fault_count) {
       max_error_ratio = max_late_trace_error_ratio;
     }
-    step.tripped_mw = is_close_trip(loss, identifier, max_error_ratio) ? step.size_mw : 0;
+    step.tripped_mw = is_close_trip(posterior, max_error_ratio) ? step.size_mw : 0;
     const double inertia = model.get_inertia(loss.onset_index);
     if (has_fall_after_faults(loss, trace, inertia, schedule) ||
         has_shed_after_clearing(loss.onset_index, trace, inertia, schedule) ||
         has_gradual_shed(loss, trace, inertia, schedule.jump_count)) {
       step.exposure = FaultExposure::none;
+    } else if (posterior.find_best_component().error_ratio < max_error_ratio) {
+      // The fit that suffices for a trip suffices for the unmetered generation too.
+      step.exposure = FaultExposure::possible;
     }
   } else if (!is_interrupted(posterior, trace.get_newest_index() - loss.onset_index, schedule)) {
-    step.tripped_mw = is_close_trip(loss, identifier, max_signature_error_ratio) ? step.size_mw : 0;
+    step.tripped_mw = is_close_trip(posterior, max_signature_error_ratio) ? step.size_mw : 0;
     step.exposure = FaultExposure::possible;
   }
   return bound_step_mw(step) >= step.size_mw;
