@@ -139,6 +139,22 @@ double sum_sampled_mw(GridTime now, const FleetState& fleet, const std::vector<F
   return total_mw;
 }
 
+/// Whether a breaker has opened under load since the newest table. Frequency hardly shows a loss
+/// that is shed at once, and the units' telemetry shows it later than the breakers do.
+bool has_new_opening(const TableArchive& tables, const FleetState& fleet) {
+  if (tables.rows.empty()) {
+    return false;
+  }
+  const stored::TableRows& table = tables.rows.back();
+  for (int index = 0; index < table.rows_size(); ++index) {
+    if (fleet[to_id<FeederId>(index)].breaker.is_open &&
+        decode_row(table.rows(index)).load_mw != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 stored::LoadBalance balance_loads(GridTime now, const TableArchive& tables, const FleetState& fleet,
@@ -147,7 +163,7 @@ stored::LoadBalance balance_loads(GridTime now, const TableArchive& tables, cons
                                   std::vector<FeederRow>& rows) {
   stored::LoadBalance balance =
       tables.rows.empty() ? stored::LoadBalance() : tables.rows.back().balance();
-  if (!inputs.is_frequency_undisturbed) {
+  if (!inputs.is_frequency_undisturbed || has_new_opening(tables, fleet)) {
     balance.set_first_scan_ns(to_nanoseconds(now + settling_time));
   } else if (balance.first_scan_ns() == 0) {
     balance.set_first_scan_ns(to_nanoseconds(now));
