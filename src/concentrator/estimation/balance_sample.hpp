@@ -2,8 +2,8 @@
 
 #include <Eigen/Core>
 
+#include "concentrator/estimation/grid_playback.hpp"
 #include "concentrator/facts/frame_builder.hpp"
-#include "concentrator/incident/grid_playback.hpp"
 
 namespace zomara {
 

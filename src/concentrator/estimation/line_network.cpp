@@ -1,6 +1,6 @@
 #include "concentrator/estimation/line_network.hpp"
 
-#include "concentrator/incident/fleet_trace.hpp"
+#include "concentrator/estimation/fleet_trace.hpp"
 #include "model/ac/parameters.hpp"
 
 namespace zomara {

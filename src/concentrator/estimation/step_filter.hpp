@@ -3,7 +3,7 @@
 #include <Eigen/Core>
 #include <span>
 
-#include "concentrator/incident/grid_playback.hpp"
+#include "concentrator/estimation/grid_playback.hpp"
 
 namespace zomara {
 

@@ -1,1 +1,1 @@
-zomara_add_library(facts PUBLIC zomara::incident)
+zomara_add_library(facts PUBLIC zomara::signatures)

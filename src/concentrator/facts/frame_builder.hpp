@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "common/protocol/telemetry.pb.h"
+#include "concentrator/facts/bus_frame.hpp"
 #include "concentrator/facts/shed_ledger.hpp"
-#include "concentrator/incident/frame_assembler.hpp"
 
 namespace zomara {
 

@@ -6,7 +6,8 @@
 #include "common/core/options.hpp"
 #include "common/protocol/incident.pb.h"
 #include "common/protocol/report.hpp"
-#include "concentrator/incident/frame_assembler.hpp"
+#include "concentrator/facts/voltage_correction.hpp"
+#include "model/signatures/shed_schedule.hpp"
 
 namespace zomara {
 

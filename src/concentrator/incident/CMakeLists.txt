@@ -1,2 +1,2 @@
-zomara_add_library(incident PUBLIC zomara::bound zomara::trace zomara::ac PRIVATE Eigen3::Eigen)
+zomara_add_library(incident PUBLIC zomara::deficit)
 zomara_optimize_numerics(incident)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "concentrator/incident/grid_playback.hpp"
+#include "concentrator/estimation/grid_playback.hpp"
 
 namespace zomara {
 

@@ -2,10 +2,10 @@
 
 #include <memory>
 
+#include "concentrator/estimation/fleet_trace.hpp"
 #include "concentrator/incident/balance_filter.hpp"
 #include "concentrator/incident/disturbance.hpp"
 #include "concentrator/incident/fleet_load.hpp"
-#include "concentrator/incident/fleet_trace.hpp"
 #include "concentrator/incident/loss_locator.hpp"
 #include "concentrator/incident/unit_breakers.hpp"
 #include "concentrator/incident/vote_pool.hpp"

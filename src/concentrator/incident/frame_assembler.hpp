@@ -6,33 +6,10 @@
 
 #include "common/core/ids.hpp"
 #include "common/protocol/incident.pb.h"
-#include "model/signatures/shed_schedule.hpp"
+#include "concentrator/facts/bus_frame.hpp"
+#include "concentrator/facts/voltage_correction.hpp"
 
 namespace zomara {
-
-/// A few relays with a longer delay must not delay every frame and round.
-inline constexpr Duration usual_report_delay_limit = 300ms;
-
-/// If most relays are late, as on overloaded hosts, the limit rises up to this.
-inline constexpr Duration overload_report_delay_limit = 600ms;
-
-/// Every bus at one sample. A bus with no valid reading is NaN.
-struct BusFrame {
-  SampleIndex index = 0;
-  std::vector<float> deviations_hz;
-  std::vector<float> voltages_pu;
-};
-
-/// Removes one relay's ratio error, by which its bus's median would jump as relays come and go.
-class VoltageCorrection {
- public:
-  /// `bus_voltage_pu` is the newest median of the corrected readings, or NaN.
-  float correct_reading(float voltage_pu, float bus_voltage_pu);
-
- private:
-  float gain_ = 1;
-  int reading_count_ = 0;
-};
 
 /// Joins the readings of this shard and of the others into one frame for each sample. A bus's value
 /// is a median, so one bad sensor does not move it.

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "concentrator/estimation/grid_playback.hpp"
 #include "concentrator/incident/disturbance.hpp"
-#include "concentrator/incident/grid_playback.hpp"
 
 namespace zomara {
 

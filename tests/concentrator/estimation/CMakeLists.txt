@@ -1,1 +1,1 @@
-zomara_add_test(deficit zomara::deficit)
+zomara_add_test(deficit zomara::deficit zomara::input)

@@ -8,6 +8,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/input/grid_files.hpp"
+#include "concentrator/incident/frame_assembler.hpp"
 #include "concentrator/incident/net_deficit.hpp"
 #include "sim/plant/plant.hpp"
 

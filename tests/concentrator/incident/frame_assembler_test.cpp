@@ -81,15 +81,6 @@ TEST(FrameAssembler, PeerRebuildsTheLargestFrameFromReorderedAndDuplicatedDatagr
             sender.take_frame(start_time + 100ms).value().deviations_hz);
 }
 
-TEST(VoltageCorrection, RemovesARatioErrorAndPassesASag) {
-  VoltageCorrection correction;
-  for (int index = 0; index < 100; ++index) {
-    EXPECT_NEAR(correction.correct_reading(1.01, 1), 1, 1e-4);
-  }
-  EXPECT_NEAR(correction.correct_reading(0.808, 1), 0.8, 1e-4);
-  EXPECT_NEAR(correction.correct_reading(1.01, std::nanf("")), 1, 1e-4);
-}
-
 TEST(FrameAssembler, IgnoresTheMediansOfBusesBeyondItsGrid) {
   FrameAssembler sender(3);
   for (std::uint32_t bus = 0; bus < 3; ++bus) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "concentrator/incident/frame_assembler.hpp"
+#include "concentrator/facts/bus_frame.hpp"
 
 namespace zomara {
 

@@ -1,4 +1,4 @@
-#include "concentrator/incident/bus_comparison.hpp"
+#include "concentrator/estimation/bus_comparison.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "concentrator/incident/grid_playback.hpp"
+#include "concentrator/estimation/grid_playback.hpp"
 
 #include <algorithm>
 #include <numbers>

@@ -1,4 +1,4 @@
-#include "concentrator/incident/oscillation_filter.hpp"
+#include "concentrator/estimation/oscillation_filter.hpp"
 
 #include <Eigen/Cholesky>
 #include <numbers>

@@ -4,7 +4,7 @@
 #include <complex>
 #include <deque>
 
-#include "concentrator/incident/frame_assembler.hpp"
+#include "concentrator/facts/bus_frame.hpp"
 
 namespace zomara {
 

@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "concentrator/incident/bus_comparison.hpp"
-#include "concentrator/incident/interruption_filter.hpp"
-#include "concentrator/incident/oscillation_filter.hpp"
+#include "concentrator/estimation/bus_comparison.hpp"
+#include "concentrator/estimation/interruption_filter.hpp"
+#include "concentrator/estimation/oscillation_filter.hpp"
 #include "model/trace/bus_weights.hpp"
 #include "model/trace/jump_detector.hpp"
 #include "model/trace/swing_model.hpp"

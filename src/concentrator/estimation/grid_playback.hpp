@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "concentrator/incident/fleet_trace.hpp"
+#include "concentrator/estimation/fleet_trace.hpp"
 #include "model/ac/governor.hpp"
 #include "model/ac/motor.hpp"
 

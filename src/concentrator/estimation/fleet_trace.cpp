@@ -1,4 +1,4 @@
-#include "concentrator/incident/fleet_trace.hpp"
+#include "concentrator/estimation/fleet_trace.hpp"
 
 #include <algorithm>
 #include <numbers>

@@ -1,4 +1,4 @@
-#include "concentrator/incident/interruption_filter.hpp"
+#include "concentrator/estimation/interruption_filter.hpp"
 
 namespace zomara {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "concentrator/incident/frame_assembler.hpp"
+#include "concentrator/facts/bus_frame.hpp"
 #include "model/trace/bus_weights.hpp"
 
 namespace zomara {

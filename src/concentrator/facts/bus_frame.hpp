@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/signatures/shed_schedule.hpp"
+
+namespace zomara {
+
+/// A few relays with a longer delay must not delay every frame and round.
+inline constexpr Duration usual_report_delay_limit = 300ms;
+
+/// If most relays are late, as on overloaded hosts, the limit rises up to this.
+inline constexpr Duration overload_report_delay_limit = 600ms;
+
+/// Every bus at one sample. A bus with no valid reading is NaN.
+struct BusFrame {
+  SampleIndex index = 0;
+  std::vector<float> deviations_hz;
+  std::vector<float> voltages_pu;
+};
+
+}  // namespace zomara
