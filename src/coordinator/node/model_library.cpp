@@ -85,7 +85,8 @@ std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOpti
     if (!is_checked && !content.empty()) {
       is_checked = true;
       const auto model = parse_response_model(content);
-      set->has_power_flow = model && !model->grid.hypotheses().empty();
+      set->has_power_flow =
+          model && model->grid.hypotheses_size() + model->grid.incident_sources_size() > 0;
     }
     set->models.emplace_back(content);
   }

@@ -78,7 +78,8 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
     has_relay[to_index(feeder.bus)] = true;
   }
 
-  const std::vector<wire::Hypothesis> hypotheses = list_hypotheses(grid, inputs);
+  const std::vector<wire::Hypothesis> hypotheses =
+      options.measured_decision ? std::vector<wire::Hypothesis>() : list_hypotheses(grid, inputs);
   std::vector<std::optional<TrainedHypothesis>> results(hypotheses.size());
   run_in_parallel(hypotheses.size(), thread_count, [&](std::size_t index) {
     results[index] = train_hypothesis(grid, options, inputs, has_relay, hypotheses[index], index);
@@ -88,7 +89,9 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
   for (const std::optional<TrainedHypothesis>& result : results) {
     *model.add_hypotheses() = result->hypothesis;
   }
-  const std::vector<TrainedSource> sources = train_sources(grid, options, inputs, thread_count);
+  const std::vector<TrainedSource> sources =
+      options.measured_decision ? std::vector<TrainedSource>()
+                                : train_sources(grid, options, inputs, thread_count);
   for (const TrainedSource& source : sources) {
     *model.add_sources() = source.hypothesis;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "relay/decision/disturbance_tracker.hpp"
 #include "relay/decision/island_rules.hpp"
 #include "relay/decision/rocof_scheme.hpp"
 #include "relay/decision/standalone_scheme.hpp"
@@ -80,17 +81,6 @@ void describe_backup_decisions(const ShedStep& step, ProtectionOutput& output) {
   }
 }
 
-/// Whether every sample from `first` on repeats the same readings, as a frozen meter's do.
-bool is_frozen(const Trace& trace, SampleIndex first) {
-  for (SampleIndex index = first + 1; index <= trace.get_newest_index(); ++index) {
-    if (trace.get_point(index).deviation_hz != trace.get_point(first).deviation_hz ||
-        trace.get_point(index).voltage_pu != trace.get_point(first).voltage_pu) {
-      return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 struct Protection::Implementation {
@@ -100,6 +90,7 @@ struct Protection::Implementation {
                                                          : settings.options.scheme),
         schedule(settings.options),
         supervisor(settings.options),
+        disturbances(settings.options),
         identifier(settings.options),
         control(settings),
         backup(settings),
@@ -176,17 +167,17 @@ struct Protection::Implementation {
   }
 
   void apply_adaptive_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
-    identifier.add_sample(sample_index, sample.frequency_hz - settings.options.nominal_hz,
-                          sample.voltage_pu);
-    if (tables.get_newest().row.is_voter() && identifier.write_vote(vote)) {
-      auto message = std::make_shared<wire::Message>();
-      message->mutable_loss_vote()->Swap(&vote);
-      output.vote = std::move(message);
-    }
+    const double deviation_hz = sample.frequency_hz - settings.options.nominal_hz;
+    disturbances.add_sample(sample_index, deviation_hz, sample.voltage_pu);
     if (local) {
-      local->add_sample(sample_index, sample.frequency_hz - settings.options.nominal_hz,
-                        sample.voltage_pu);
+      local->add_sample(sample_index, deviation_hz, sample.voltage_pu);
     } else {
+      identifier.add_sample(sample_index, deviation_hz, sample.voltage_pu);
+      if (tables.get_newest().row.is_voter() && identifier.write_vote(vote)) {
+        auto message = std::make_shared<wire::Message>();
+        message->mutable_loss_vote()->Swap(&vote);
+        output.vote = std::move(message);
+      }
       standalone.read_sample(identifier.get_trace(), history);
     }
     decide_alone(now, sample, output);
@@ -247,7 +238,7 @@ struct Protection::Implementation {
   /// A round is a claim. A relay refuses it if its own trace is complete and shows no loss. A
   /// relay that is blocked has no such evidence, and follows, so that order holds in a fault.
   bool contradicts_round(const wire::ShedRound& round, const ArmedPosition& position) const {
-    const Trace& trace = identifier.get_trace();
+    const Trace& trace = disturbances.get_trace();
     const double inertia =
         2 * tables.get_newest().header->kinetic_energy_mw_s() / settings.options.nominal_hz;
     const SampleIndex first = sample_index - ShedSchedule::max_fault_count;
@@ -255,9 +246,9 @@ struct Protection::Implementation {
     const double failed_mw = max_failed_share * tables.get_newest().header->load_mw();
     if (std::max<double>(round.amount_mw(), position.preceding_mw - failed_mw) <
             inertia * schedule.urgent_hz_per_s / 2 *
-                std::clamp(identifier.get_noise_hz() / typical_noise_hz, 1.0, 3.0) ||
-        has_incident() || identifier.get_last_jump_index() >= first ||
-        is_frozen(trace, sample_index - schedule.jump_count)) {
+                std::clamp(disturbances.get_noise_hz() / typical_noise_hz, 1.0, 3.0) ||
+        has_incident() || disturbances.get_last_jump_index() >= first ||
+        disturbances.is_frozen(sample_index)) {
       return false;
     }
     const double quiet_hz = (settings.options.nominal_hz - settings.options.steady_minimum_hz) / 4;
@@ -270,7 +261,7 @@ struct Protection::Implementation {
     const double fall_hz =
         *trace.find_median(&TracePoint::deviation_hz, first, sample_index) -
         *trace.find_median(&TracePoint::deviation_hz, sample_index - 1, sample_index);
-    return fall_hz < 1.5 * identifier.get_noise_hz() &&
+    return fall_hz < 1.5 * disturbances.get_noise_hz() &&
            to_sample_time(sample_index - schedule.jump_count + 1) >= to_grid_time(round.onset_ns());
   }
 
@@ -318,8 +309,7 @@ struct Protection::Implementation {
          .rank = round.rank(),
          .issue_time = to_grid_time(round.issued_ns()),
          .onset = to_grid_time(round.onset_ns()),
-         .is_checked = quality != SampleQuality::blocked &&
-                       !is_frozen(identifier.get_trace(), sample_index - schedule.jump_count),
+         .is_checked = quality != SampleQuality::blocked && !disturbances.is_frozen(sample_index),
          .selects = std::cref(selects)},
         output.backup_trips);
     describe_backup_decisions(make_step(round), output);
@@ -420,6 +410,7 @@ struct Protection::Implementation {
   Scheme scheme;
   ShedSchedule schedule;
   SampleSupervisor supervisor;
+  DisturbanceTracker disturbances;
   LossIdentifier identifier;
   TableLatch tables;
   TripControl control;
@@ -496,7 +487,7 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   if (!state.is_armed(now)) {
     state.disarmed_index = state.sample_index;
   }
-  const SampleIndex jump_index = state.identifier.get_first_jump_index();
+  const SampleIndex jump_index = state.disturbances.get_first_jump_index();
   // Servers that restart in an incident send tables but no summaries. The relays then complete the
   // shed, and only the latched table tells them how far failed relays have moved the cut.
   if (!state.has_incident() || state.is_connected(sample.time) ||
@@ -564,7 +555,7 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
     state.stage_blocking.add_report(now.grid, concentrator, deviation_hz);
     state.update_overdue_round(now.grid, deviation_hz);
   }
-  if (is_valid && shows_surplus(state.identifier.get_trace(), summary, state.settings.options)) {
+  if (is_valid && shows_surplus(state.disturbances.get_trace(), summary, state.settings.options)) {
     return;
   }
   if (has_round && state.scheme == Scheme::adaptive) {
@@ -606,7 +597,10 @@ bool Protection::has_incident() const {
   return implementation_->has_incident() || is_sizing_loss();
 }
 
-bool Protection::is_sizing_loss() const { return implementation_->identifier.has_falling_onset(); }
+bool Protection::is_sizing_loss() const {
+  return implementation_->local ? implementation_->disturbances.has_falling_onset()
+                                : implementation_->identifier.has_falling_onset();
+}
 
 bool Protection::is_urgent(Now now) const {
   const Implementation& state = *implementation_;

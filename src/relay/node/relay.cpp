@@ -317,7 +317,7 @@ class Relay::Implementation {
       is_redundant_ = slice_.is_redundant() && needs_model_;
     }
     // Each side derives the session key at its first message, which must not be a vote.
-    if (row->is_voter()) {
+    if (row->is_voter() && !config_.options.measured_decision) {
       auto heartbeat = std::make_shared<wire::Message>();
       heartbeat->set_heartbeat_boot_id(to_index(boot_id_));
       send_to_each(all_concentrators_, heartbeat, output.messages);
