@@ -1,5 +1,5 @@
 if(ZOMARA_SANITIZERS)  # Sanitizers need dynamic linking.
-  zomara_add_program(zomara-relay zomara::relay_daemon)
+  zomara_add_program(zomara-relay zomara::relay_daemon zomara::baselines)
   return()
 endif()
 
@@ -7,8 +7,8 @@ endif()
 # targets would bring their shared dependencies, so this names their archives instead.
 zomara_add_program(zomara-relay)
 target_sources(zomara-relay PRIVATE static/libraries.cpp)
-foreach(name relay_daemon relay relay_log decision local ac estimation supervision bound trace signatures runtime bus transport config
-             protocol input core)
+foreach(name relay_daemon relay relay_log baselines decision local ac estimation supervision bound
+             trace signatures runtime bus transport config protocol input core)
   target_link_libraries(zomara-relay PRIVATE $<TARGET_FILE:zomara::${name}>)
   add_dependencies(zomara-relay zomara_${name})
 endforeach()

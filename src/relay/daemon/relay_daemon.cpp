@@ -49,8 +49,8 @@ RelayConfig make_relay_config(const NodeConfig& config) {
           .server_counts = config.server_counts};
 }
 
-RelayServices make_relay_services(const NodeConfig& config) {
-  RelayServices services;
+RelayServices make_relay_services(const NodeConfig& config, BaselineFactory make_baseline) {
+  RelayServices services{.make_baseline = make_baseline};
   services.verify_signature = [current = CurrentConfig(config)](
                                   SignatureKind kind, std::string_view payload,
                                   std::string_view signature, std::uint32_t index) mutable {
@@ -87,14 +87,15 @@ std::uint32_t get_batch_phase(const NodeConfig& config) {
 
 class RelayDaemon {
  public:
-  RelayDaemon(const NodeConfig& config, const HostClock& clock)
+  RelayDaemon(const NodeConfig& config, const HostClock& clock, BaselineFactory make_baseline)
       : config_(config),
         clock_(clock),
         bus_(config),
         network_(config, clock.get_now().grid),
         disk_(config.data_directory, InputWaiter::interrupt_wait),
         settings_copy_(config.runtime_directory, FeederId{config.self.id.index}),
-        relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
+        relay_(make_relay_config(config), make_relay_services(config, make_baseline),
+               generate_boot_id(),
                settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout))) {
     if (config.options.has_backup_trip()) {
       station_bus_.emplace(
@@ -287,10 +288,10 @@ class RelayDaemon {
 
 }  // namespace
 
-void serve_relay(const NodeConfig& config) {
+void serve_relay(const NodeConfig& config, BaselineFactory make_baseline) {
   const HostClock clock(config.runtime_directory);
   if (wait_for_sample_clock(clock)) {
-    RelayDaemon(config, clock).run_loop();
+    RelayDaemon(config, clock, make_baseline).run_loop();
   }
 }
 

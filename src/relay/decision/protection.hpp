@@ -5,6 +5,7 @@
 #include "common/protocol/message.pb.h"
 #include "common/protocol/report.hpp"
 #include "relay/decision/backup_trip.hpp"
+#include "relay/decision/baseline_scheme.hpp"
 
 namespace zomara {
 
@@ -19,7 +20,9 @@ struct ProtectionOutput {
 /// One relay's shed decision, under every scheme. It does no I/O and is deterministic.
 class Protection {
  public:
-  explicit Protection(const ProtectionSettings& settings);
+  /// A `baseline` replaces the adaptive scheme.
+  explicit Protection(const ProtectionSettings& settings,
+                      std::unique_ptr<BaselineScheme> baseline = nullptr);
   Protection(Protection&&) noexcept;
   Protection& operator=(Protection&&) noexcept;
   ~Protection();

@@ -1,18 +1,11 @@
 #pragma once
 
 #include "common/protocol/field.pb.h"
+#include "relay/decision/protection_state.hpp"
 #include "relay/decision/standalone_incident.hpp"
 #include "relay/estimation/fall_tracker.hpp"
 
 namespace zomara {
-
-/// A decision to shed more of the table.
-struct ShedStep {
-  double mw = 0;
-  wire::TripRule rule = wire::RULE_TOP_UP;
-  SampleIndex onset_index = 0;
-  std::optional<std::uint32_t> unit;
-};
 
 /// The newest sample of each kind.
 struct SampleHistory {

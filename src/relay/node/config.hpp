@@ -13,6 +13,7 @@
 
 namespace zomara {
 
+class BaselineScheme;
 class HostModelCache;
 struct ResponseModel;
 
@@ -27,6 +28,9 @@ struct RelayConfig {
   ServerCounts server_counts;
 };
 
+/// Returns null unless `options` select a baseline that sizes the shed.
+using BaselineFactory = std::unique_ptr<BaselineScheme> (*)(const SystemOptions& options);
+
 /// What the driver supplies, so that a study can replace it.
 struct RelayServices {
   /// `coordinator_index` is below `ServerCounts::coordinator_count`.
@@ -40,6 +44,7 @@ struct RelayServices {
       parse_model;
 
   std::shared_ptr<HostModelCache> model_cache;  ///< May be null.
+  BaselineFactory make_baseline = nullptr;      ///< May be null.
 };
 
 }  // namespace zomara

@@ -81,7 +81,9 @@ class Relay::Implementation {
                                          config_.server_counts.concentrator_count)),
         all_concentrators_(
             list_node_ids(Role::concentrator, config_.server_counts.concentrator_count)),
-        protection_(make_protection_settings(config_)),
+        protection_(make_protection_settings(config_),
+                    services_.make_baseline != nullptr ? services_.make_baseline(config_.options)
+                                                       : nullptr),
         table_(boot_id),
         saved_version_(disk),
         load_filter_(config_.options.nominal_hz),

@@ -1,5 +1,6 @@
 #include "sim/study/virtual_relay.hpp"
 
+#include "sim/baselines/rocof_scheme.hpp"
 #include "sim/study/virtual_model_cache.hpp"
 
 namespace zomara {
@@ -119,7 +120,7 @@ RelayServices make_study_relay_services() {
   const auto parse = [](const std::string& /*hash*/, std::string_view content) {
     return parse_response_model(content);
   };
-  return {verify, parse, std::make_shared<VirtualModelCache>()};
+  return {verify, parse, std::make_shared<VirtualModelCache>(), make_rocof_scheme};
 }
 
 }  // namespace zomara

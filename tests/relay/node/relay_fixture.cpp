@@ -4,6 +4,7 @@
 
 #include "model/signatures/response_model.hpp"
 #include "relay/node/table_slices.hpp"
+#include "sim/baselines/rocof_scheme.hpp"
 
 namespace zomara {
 
@@ -29,7 +30,8 @@ void RelayFixture::restart_relay() {
             return verify_signature(kind, payload, signature, coordinator_keys.public_key);
           },
       .parse_model = [](const std::string&,
-                        std::string_view content) { return parse_response_model(content); }};
+                        std::string_view content) { return parse_response_model(content); },
+      .make_baseline = make_rocof_scheme};
   relay.emplace(config, std::move(services), BootId{++boot_count_}, disk);
 }
 

@@ -1,0 +1,1 @@
+zomara_add_library(baselines PUBLIC zomara::decision)
