@@ -15,10 +15,11 @@ struct LossExplanation {
   std::optional<std::uint32_t> unit;
   SampleIndex onset_index = 0;
   PowerEstimate size;
-  PowerEstimate surplus;   ///< What an exact shed leaves, because voltages and line losses change.
-  double shed_share = 0;   ///< The load that has opened since, over the size.
-  bool has_fault = false;  ///< The voltage has a step or a gap that the loss does not explain.
-  bool is_hidden = false;  ///< It is no unit, and exceeds the unmetered generation.
+  PowerEstimate surplus;  ///< What an exact shed leaves, because voltages and line losses change.
+  double shed_share = 0;  ///< The load that has opened since, over the size.
+  SampleIndex shed_index = 0;  ///< Its first opening, if `shed_share` is above 0.
+  bool has_fault = false;      ///< The voltage has a step or a gap that the loss does not explain.
+  bool is_hidden = false;      ///< It is no unit, and exceeds the unmetered generation.
 
   bool is_unit() const { return unit.has_value(); }
   double get_mw() const { return size.mean_mw; }

@@ -16,35 +16,6 @@ constexpr double surplus_sigma_ratio = 2;
 
 }  // namespace
 
-double find_level_hz(const Trace& trace, SampleIndex last, const ShedSchedule& schedule) {
-  return trace
-      .find_median(&TracePoint::deviation_hz, last - SampleIndex{2} * schedule.jump_count, last)
-      .value_or(std::nan(""));
-}
-
-double average_imbalance_mw(const Trace& trace, const SwingModel& model, SampleIndex first,
-                            SampleIndex last, const ShedSchedule& schedule) {
-  const std::vector<float> responses_mw = model.replay_governors(trace);
-  // A level is `jump_count` samples old.
-  const SampleIndex oldest = trace.get_oldest_index() + schedule.jump_count;
-  double sum_mw = 0;
-  double total_weight = 0;
-  double previous_hz = std::nan("");
-  for (SampleIndex index = std::max(first, oldest); index <= last; ++index) {
-    const double level_hz = find_level_hz(trace, index, schedule);
-    const double fall_hz = std::exchange(previous_hz, level_hz) - level_hz;
-    if (!std::isnan(fall_hz)) {
-      const double weight = std::sin(std::numbers::pi * static_cast<double>(index - first) /
-                                     static_cast<double>(last - first + 1));
-      sum_mw += weight * (model.get_inertia(index) * fall_hz / to_seconds(sample_period) +
-                          responses_mw[index - oldest] -
-                          model.get_load_mw() * level_hz / model.get_nominal_hz());
-      total_weight += weight;
-    }
-  }
-  return total_weight > 0 ? sum_mw / total_weight : 0;
-}
-
 double estimate_remainder_mw(const LossBelief& belief, const ShedProgress& progress) {
   const double total_mw = std::max(progress.opened.mean_mw + progress.measured_mw, 1.0);
   // With no explanation, any remainder is as likely.

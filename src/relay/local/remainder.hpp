@@ -1,18 +1,8 @@
 #pragma once
 
-#include "model/trace/swing_model.hpp"
 #include "relay/local/loss_belief.hpp"
 
 namespace zomara {
-
-/// The median frequency of the samples through `last` that one jump of phase cannot move. It is NaN
-/// if none of them is valid.
-double find_level_hz(const Trace& trace, SampleIndex last, const ShedSchedule& schedule);
-
-/// The deficit that inertia, governors and load damping cover from `first` to `last`. A tapered
-/// window suppresses swings. It is 0 if no sample is valid.
-double average_imbalance_mw(const Trace& trace, const SwingModel& model, SampleIndex first,
-                            SampleIndex last, const ShedSchedule& schedule);
 
 /// What a relay knows of a shed besides the size of its loss.
 struct ShedProgress {

@@ -301,6 +301,7 @@ LossExplanation ResponseTrack::describe_loss() const {
           .shed_share = outcome_ == EventOutcome::answered
                             ? 1 + mean_[share_state] * source_->size.mean_mw / size_mw
                             : 0,
+          .shed_index = outcome_index_,
           .has_fault = has_fault_};
 }
 
