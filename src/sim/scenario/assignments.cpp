@@ -14,7 +14,11 @@ std::string format_assignments(const std::vector<std::string>& assignments) {
     if (separator == std::string::npos) {
       throw InputError("--set must be KEY=VALUE, got \"{}\"", assignment);
     }
-    text += fmt::format("{}{}\n", assignment.find('.') < separator ? "" : "system.", assignment);
+    const std::string line =
+        fmt::format("{}{}\n", assignment.find('.') < separator ? "" : "system.", assignment);
+    // Parsing each line alone lets a syntax error name its key.
+    TomlTable::parse(line, "--set " + assignment);
+    text += line;
   }
   return text;
 }

@@ -89,6 +89,11 @@ bool is_beyond_ride_through(const Scenario& scenario, const RunRecord& record,
          result.comparison.baselines.at("no_shed") != Outcome::within_limits;
 }
 
+bool follows_from_collapse(const Violation& violation) {
+  return violation.kind == "under_frequency" || violation.kind == "over_frequency" ||
+         violation.kind == "no_recovery" || violation.kind == "under_shed";
+}
+
 void apply_oracle(const Scenario& scenario, const RunRecord& record, Verdict verdict,
                   ScenarioResult& result) {
   const Verdict oracle = run_oracle(scenario, record);
@@ -128,7 +133,7 @@ bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable
       return other.kind == violation.kind && other.incident_index == violation.incident_index;
     };
     return is_unstable || std::ranges::any_of(oracle.violations, is_same) ||
-           (is_island_lost(*violation.incident_index) && violation.kind != "over_shed");
+           (is_island_lost(*violation.incident_index) && follows_from_collapse(violation));
   });
 }
 

@@ -77,7 +77,22 @@ void check_start(const RecordIndex& run, const CommandRow& request, const Breake
   }
 }
 
-/// True if some island of `openings` was steady, and so was each in which the restore started.
+/// True if the first closing in `island` after `request` followed too little steady frequency.
+bool has_early_closing(const RecordIndex& run, const CommandRow& request,
+                       const BreakerRows& island) {
+  const auto closing = std::ranges::find_if(run.record.breakers, [&](const BreakerRow& row) {
+    return row.operation == BreakerOperation::close && row.time_s >= request.sent_s &&
+           std::ranges::count(island, row.feeder, &BreakerRow::feeder) > 0 &&
+           !run.is_local_switching(row);
+  });
+  return closing != run.record.breakers.end() &&
+         !run.is_steady(closing->time_s - steady_hold_s + closing_margin_s,
+                        closing->time_s - closing_margin_s, band_margin_hz,
+                        run.get_bus(closing->feeder));
+}
+
+/// True if some island of `openings` was steady. Each other island must not start with the restore,
+/// and must be steady before it starts later.
 bool is_closing_steady(const RecordIndex& run, const CommandRow& request,
                        const BreakerRows& openings) {
   const auto is_closed_soon = [&](const BreakerRow* opening) {
@@ -91,7 +106,8 @@ bool is_closing_steady(const RecordIndex& run, const CommandRow& request,
                       request.sent_s - acceptance_margin_s, band_margin_hz,
                       run.get_bus(island.front()->feeder))) {
       has_steady_island = true;
-    } else if (std::ranges::any_of(island, is_closed_soon)) {
+    } else if (std::ranges::any_of(island, is_closed_soon) ||
+               has_early_closing(run, request, island)) {
       return false;
     }
   }

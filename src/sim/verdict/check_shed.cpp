@@ -167,12 +167,16 @@ void check_amount(const RecordIndex& run, const RecordedIncident& incident,
   }
 }
 
-std::ptrdiff_t count_energized_losses(const RecordIndex& run) {
+/// A scheduled loss in a dead island belongs to no incident, so the count alone can miss a trip.
+bool has_unscheduled_loss(const RecordIndex& run) {
   std::ptrdiff_t count = 0;
   for (const RecordedIncident& incident : run.incidents) {
+    if (incident.has_unscheduled_trip(run.scenario)) {
+      return true;
+    }
     count += std::ssize(incident.losses) - (incident.starts_with_import ? 1 : 0);
   }
-  return count;
+  return count > std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss);
 }
 
 /// Without the wide area, a small loss may go unanswered. That excuses no opening in a surplus.
@@ -192,8 +196,7 @@ void check_shed(const RecordIndex& run, ViolationList& violations) {
                              row_count, duration_s);
   }
   check_causes(run, violations);
-  if (count_energized_losses(run) >
-      std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss)) {
+  if (has_unscheduled_loss(run)) {
     violations.add_violation(collapse_kind, "a unit tripped on its own protection");
   }
   for (std::size_t index = 0; index < run.incidents.size(); ++index) {

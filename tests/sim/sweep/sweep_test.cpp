@@ -211,6 +211,19 @@ TEST(Oracle, ExcusesOnlyTheSameKindInTheSameIncident) {
   EXPECT_FALSE(is_excluded(make_verdict("over_shed", 0), oracle, false));
 }
 
+TEST(Oracle, LostIslandExcusesOnlyItsFrequenciesAndAnUnderShed) {
+  const Verdict oracle{.incidents = {{.is_island_collapsed = true}}};
+  const auto is_excused = [&](const char* kind) {
+    Verdict verdict = oracle;
+    verdict.violations = {{Promise::shed, kind, "", 0}};
+    return is_excluded(verdict, oracle, false);
+  };
+  EXPECT_TRUE(is_excused("under_frequency"));
+  EXPECT_TRUE(is_excused("under_shed"));
+  EXPECT_FALSE(is_excused("over_shed"));
+  EXPECT_FALSE(is_excused("inversion"));
+}
+
 TEST(Oracle, UnstableGridExcusesOnlyAmountsAndFrequencies) {
   EXPECT_TRUE(is_excluded({.violations = {{Promise::shed, "over_shed", "", 0}}}, {}, true));
   for (const Violation& violation :

@@ -115,6 +115,15 @@ TEST_F(IslandVerdict, DeadIslandOpensNothingAndIsNoCollapse) {
   EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
 }
 
+TEST_F(IslandVerdict, ScheduledLossInADeadIslandHidesNoCollapse) {
+  grid->units = {{.name = "G1", .bus = BusId{0}}};
+  record.islands[1].is_energized = false;
+  add_loss(41, 1, 5);
+  EXPECT_FALSE(judge_run(scenario, record).is_collapsed);
+  record.losses.push_back({43, "G1", 20});
+  EXPECT_TRUE(judge_run(scenario, record).is_collapsed);
+}
+
 TEST_F(IslandVerdict, RejoiningEndsBothIncidents) {
   remove_last_opening();
   record.islands.push_back({42, 0, {BusId{0}, BusId{1}}, true, 0, -20});
@@ -131,6 +140,22 @@ TEST_F(IslandVerdict, RestoreDependsOnlyOnTheIslandOfTheOpenFeeders) {
   EXPECT_THAT(list_violation_kinds(), IsEmpty());
   set_island_frequency(1, 70, 71, 50.5);
   EXPECT_EQ(list_violation_kinds(), Kinds{"not_steady"});
+}
+
+TEST_F(IslandVerdict, LateClosingNeedsASteadyIsland) {
+  add_loss(43, 0, 50);
+  add_opening(0, 43.2);
+  add_opening(1, 43.2);
+  record.commands.push_back(
+      {.type = "restore", .sent_s = 74, .received_s = 74.1, .is_accepted = true});
+  for (const auto& [time_s, feeder] : {std::pair(75.0, FeederId{4}), {89.5, FeederId{0}}}) {
+    record.breakers.push_back({time_s, time_s - 0.06, feeder, BreakerOperation::close, 2, 10,
+                               TripMode::operator_command});
+  }
+  set_island_frequency(0, 54, 55, 50.5);
+  EXPECT_FALSE(list_violation_kinds().contains("not_steady"));
+  set_island_frequency(0, 70, 71, 50.5);
+  EXPECT_TRUE(list_violation_kinds().contains("not_steady"));
 }
 
 /// The same 40 MW stops at 39.4 and 39.7 s and returns, and stops for good at 40 s.
