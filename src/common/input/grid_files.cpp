@@ -8,6 +8,7 @@
 
 #include "common/core/error.hpp"
 #include "common/input/csv_table.hpp"
+#include "common/input/feeder_row.hpp"
 #include "common/input/files.hpp"
 #include "common/input/fleet.hpp"
 #include "common/input/unit_row.hpp"
@@ -155,23 +156,10 @@ class GridReader {
     NameIndex names("feeder", max_feeder_count);
     std::vector<std::size_t> feeder_counts(grid_.buses.size());
     double total_mw = 0;
-    for (const CsvRow& row : read_rows(feeders_file,
-                                       {"feeder", "substation", "peak_mw", "customers", "tariff",
-                                        "continuity_price", "sheddable"},
-                                       {"retired"})) {
-      const std::string& name = names.define_name(row);
-      const bool is_retired = row.has_value("retired") && row.get_boolean("retired");
-      const Feeder& feeder = grid_.feeders.emplace_back(Feeder{
-          .name = name,
-          .original_name = name,
-          .bus = buses_.resolve_name<BusId>(row, "substation"),
-          .peak_mw = row.get_number("peak_mw", {-max_feeder_mw, max_feeder_mw}),
-          .customer_count = row.get_integer("customers", {0, 1e6}),
-          .tariff = to_lower_case(row.get_text("tariff")),
-          .continuity_price = row.get_number("continuity_price", {0, 1e9}),
-          .is_sheddable = row.get_boolean("sheddable") && !is_retired,
-          .is_retired = is_retired,
-      });
+    for (const CsvRow& row : read_rows(feeders_file, list_feeder_columns(), {"retired"})) {
+      names.define_name(row);
+      Feeder& feeder = grid_.feeders.emplace_back(parse_feeder_row(row));
+      feeder.bus = buses_.resolve_name<BusId>(row, "substation");
       total_mw += feeder.peak_mw;
       if (++feeder_counts[to_index(feeder.bus)] > max_feeders_per_substation) {
         row.throw_error(fmt::format("substation \"{}\" exceeds the limit of {} feeders",

@@ -5,33 +5,6 @@
 namespace zomara {
 namespace {
 
-struct MachineColumn {
-  std::string_view name;
-  double* value;
-  NumberRange range;
-};
-
-std::vector<MachineColumn> bind_machine_columns(MachineData& machine) {
-  constexpr NumberRange reactance{0.01, 10};
-  constexpr NumberRange time{0.01, 100};
-  return {{"xd_pu", &machine.d_axis.synchronous_pu, reactance},
-          {"xq_pu", &machine.q_axis.synchronous_pu, reactance},
-          {"xd_transient_pu", &machine.d_axis.transient_pu, reactance},
-          {"xq_transient_pu", &machine.q_axis.transient_pu, reactance},
-          {"x_subtransient_pu", &machine.subtransient_pu, reactance},
-          {"x_leakage_pu", &machine.leakage_pu, {0, 10}},
-          {"x_transformer_pu", &machine.transformer_pu, {0, 1}},
-          {"td0_transient_s", &machine.d_axis.transient_time_s, {0.5, 100}},
-          {"tq0_transient_s", &machine.q_axis.transient_time_s, time},
-          {"td0_subtransient_s", &machine.d_axis.subtransient_time_s, time},
-          {"tq0_subtransient_s", &machine.q_axis.subtransient_time_s, time},
-          {"exciter_lead_s", &machine.exciter_lead_s, {0, 100}},
-          {"exciter_lag_s", &machine.exciter_lag_s, time},
-          {"exciter_time_s", &machine.exciter_time_s, time},
-          {"field_min_pu", &machine.field_min_pu, {-20, 1}},
-          {"field_max_pu", &machine.field_max_pu, {1, 20}}};
-}
-
 MachineData parse_machine(const CsvRow& row, std::string_view type) {
   MachineData machine;
   if (type == "hydro" || type == "diesel") {
@@ -41,7 +14,7 @@ MachineData parse_machine(const CsvRow& row, std::string_view type) {
   for (const auto& [name, value, range] : bind_machine_columns(machine)) {
     *value = row.find_number(name, range).value_or(*value);
   }
-  machine.exciter_gain = row.find_number("exciter_gain", {1, 1000});
+  machine.exciter_gain = row.find_number("exciter_gain", exciter_gain_range);
   for (const auto& [name, axis] :
        {std::pair("xd", machine.d_axis), std::pair("xq", machine.q_axis)}) {
     if (machine.leakage_pu >= machine.subtransient_pu ||
@@ -74,7 +47,7 @@ void parse_governor(const CsvRow& row, Unit& unit) {
     // Exports from other tools write 0 in a column that does not apply to the unit.
     return row.find_number(column).value_or(0) == 0 ? default_value : row.get_number(column, range);
   };
-  unit.droop_pu = get_number("droop_pu", {0.005, 1}, 0.05);
+  unit.droop_pu = get_number("droop_pu", droop_range, 0.05);
   unit.servo_time_s = get_number("servo_time_s", {0.01, 100}, 0.05);
   unit.turbine_time_s = get_number("turbine_time_s", {0.01, 100}, 0.1);
   if (unit.kind == UnitKind::generator || row.has_value("primary_response_mw")) {
@@ -86,6 +59,27 @@ void parse_governor(const CsvRow& row, Unit& unit) {
 }
 
 }  // namespace
+
+std::vector<MachineColumn> bind_machine_columns(MachineData& machine) {
+  constexpr NumberRange reactance{0.01, 10};
+  constexpr NumberRange time{0.01, 100};
+  return {{"xd_pu", &machine.d_axis.synchronous_pu, reactance},
+          {"xq_pu", &machine.q_axis.synchronous_pu, reactance},
+          {"xd_transient_pu", &machine.d_axis.transient_pu, reactance},
+          {"xq_transient_pu", &machine.q_axis.transient_pu, reactance},
+          {"x_subtransient_pu", &machine.subtransient_pu, reactance},
+          {"x_leakage_pu", &machine.leakage_pu, {0, 10}},
+          {"x_transformer_pu", &machine.transformer_pu, {0, 1}},
+          {"td0_transient_s", &machine.d_axis.transient_time_s, {0.5, 100}},
+          {"tq0_transient_s", &machine.q_axis.transient_time_s, time},
+          {"td0_subtransient_s", &machine.d_axis.subtransient_time_s, time},
+          {"tq0_subtransient_s", &machine.q_axis.subtransient_time_s, time},
+          {"exciter_lead_s", &machine.exciter_lead_s, {0, 100}},
+          {"exciter_lag_s", &machine.exciter_lag_s, time},
+          {"exciter_time_s", &machine.exciter_time_s, time},
+          {"field_min_pu", &machine.field_min_pu, {-20, 1}},
+          {"field_max_pu", &machine.field_max_pu, {1, 20}}};
+}
 
 std::vector<std::string_view> list_optional_unit_columns() {
   std::vector<std::string_view> columns = {
@@ -106,8 +100,8 @@ Unit parse_unit_row(const CsvRow& row) {
   unit.synchronizing_mw_per_rad =
       row.find_number("synchronizing_mw_per_rad").value_or(unit.rating_mva);
   if (unit.is_synchronous()) {
-    unit.inertia_h_s = row.get_number("inertia_h_s", {0.1, 100});
-    unit.damping_pu = row.get_number("damping_pu", {0, 100});
+    unit.inertia_h_s = row.get_number("inertia_h_s", inertia_range);
+    unit.damping_pu = row.get_number("damping_pu", damping_range);
     unit.machine = parse_machine(row, unit.type);
   }
   parse_governor(row, unit);

@@ -1,4 +1,4 @@
-#include "ops/matpower/matpower_case.hpp"
+#include "ops/import/matpower_case.hpp"
 
 #include <cmath>
 #include <map>
@@ -134,8 +134,8 @@ class AssignmentReader {
   bool is_in_brackets_ = false;
 };
 
-void read_generator_labels(const std::vector<MatrixRow>& rows,
-                           std::string MatpowerGenerator::*label, MatpowerCase& result) {
+void read_generator_labels(const std::vector<MatrixRow>& rows, std::string CaseGenerator::*label,
+                           PowerFlowCase& result) {
   std::vector<std::string> labels;
   for (const MatrixRow& row : rows) {
     std::ranges::transform(row.cells, std::back_inserter(labels), to_lower_case);
@@ -149,12 +149,24 @@ void read_generator_labels(const std::vector<MatrixRow>& rows,
   }
 }
 
+void convert_dispatchable_loads(PowerFlowCase& source, ImportNotes& notes) {
+  std::erase_if(source.generators, [&](const CaseGenerator& generator) {
+    const bool is_load = generator.min_mw < 0 && generator.max_mw <= 0;
+    if (is_load) {
+      source.buses[generator.bus].load_mw -= generator.is_in_service ? generator.output_mw : 0;
+      notes.add_note("Dispatchable loads are part of their bus's load", generator.name);
+    }
+    return is_load;
+  });
+}
+
 }  // namespace
 
-MatpowerCase parse_matpower_case(std::string_view text, const std::string& file_name) {
+PowerFlowCase parse_matpower_case(std::string_view text, const std::string& file_name,
+                                  ImportNotes& notes) {
   AssignmentReader reader(text, file_name);
   const MatrixRow& base_row = reader.get_rows("baseMVA").front();
-  MatpowerCase result{file_name, base_row.get_number(1, "baseMVA")};
+  PowerFlowCase result{file_name, base_row.get_number(1, "baseMVA"), std::nullopt, "PMAX"};
   if (result.base_mva <= 0 || base_row.cells.size() > 1) {
     base_row.throw_error("baseMVA must be one positive number");
   }
@@ -178,7 +190,8 @@ MatpowerCase parse_matpower_case(std::string_view text, const std::string& file_
   };
   for (const MatrixRow& row : reader.get_rows("gen")) {
     result.generators.push_back(
-        {result.generators.size() + 1, get_bus(row, 1, "GEN_BUS"), row.get_number(2, "PG"),
+        {fmt::format("G{}", result.generators.size() + 1), get_bus(row, 1, "GEN_BUS"),
+         row.get_number(2, "PG"),
          std::max(std::abs(row.get_number(4, "QMAX")), std::abs(row.get_number(5, "QMIN"))),
          row.get_number(7, "MBASE"), row.get_number(8, "GEN_STATUS") > 0, row.get_number(9, "PMAX"),
          row.get_number(10, "PMIN")});
@@ -187,15 +200,18 @@ MatpowerCase parse_matpower_case(std::string_view text, const std::string& file_
   for (const MatrixRow& row : reader.get_rows("branch")) {
     const double ratio = row.get_number(9, "TAP");
     result.branches.push_back(
-        {result.branches.size() + 1, get_bus(row, 1, "F_BUS"), get_bus(row, 2, "T_BUS"),
-         row.get_number(3, "BR_R") * impedance_scale, row.get_number(4, "BR_X") * impedance_scale,
-         row.get_number(5, "BR_B") / impedance_scale,
+        {fmt::format("L{}", result.branches.size() + 1), get_bus(row, 1, "F_BUS"),
+         get_bus(row, 2, "T_BUS"), row.get_number(3, "BR_R") * impedance_scale,
+         row.get_number(4, "BR_X") * impedance_scale, row.get_number(5, "BR_B") / impedance_scale,
          (ratio != 0 && ratio != 1) || row.get_number(10, "SHIFT") != 0,
          row.get_number(11, "BR_STATUS") > 0});
   }
-  read_generator_labels(reader.get_optional_rows("gentype"), &MatpowerGenerator::type, result);
-  read_generator_labels(reader.get_optional_rows("genfuel"), &MatpowerGenerator::fuel, result);
-  result.dc_line_count = reader.get_optional_rows("dcline").size();
+  read_generator_labels(reader.get_optional_rows("gentype"), &CaseGenerator::type, result);
+  read_generator_labels(reader.get_optional_rows("genfuel"), &CaseGenerator::fuel, result);
+  if (const std::size_t row_count = reader.get_optional_rows("dcline").size(); row_count > 0) {
+    notes.add_note(fmt::format("mpc.dcline is omitted, with {} rows", row_count));
+  }
+  convert_dispatchable_loads(result, notes);
   return result;
 }
 

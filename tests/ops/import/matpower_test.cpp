@@ -4,7 +4,7 @@
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "model/ac/system.hpp"
-#include "ops/matpower/grid_import.hpp"
+#include "ops/import/grid_import.hpp"
 #include "support/input_error.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -52,7 +52,7 @@ class MatpowerImport : public testing::Test {
  protected:
   Grid import_case(std::string_view text = case_text, const ImportOptions& options = {}) {
     write_file(directory / "case.m", text);
-    notes = import_matpower(directory / "case.m", directory / "grid", options);
+    notes = import_matpower(directory / "case.m", directory / "grid", options).notes;
     return load_grid(directory / "grid");
   }
 

@@ -4,7 +4,9 @@
 
 #include "common/core/error.hpp"
 #include "common/core/grid.hpp"
-#include "ops/matpower/grid_tables.hpp"
+#include "common/input/unit_row.hpp"
+#include "ops/import/grid_tables.hpp"
+#include "ops/import/unit_dynamics.hpp"
 
 namespace zomara {
 namespace {
@@ -13,6 +15,8 @@ constexpr double rated_power_factor = 0.85;
 constexpr double balance_tolerance = 0.05;
 /// Cases write this, or more, for a limit that they do not model.
 constexpr double placeholder_limit = 9999;
+/// A governor whose limit exceeds this multiple of the rating does not model one.
+constexpr double max_valve_ratio = 2;
 
 struct UnitType {
   std::string_view name;
@@ -50,17 +54,19 @@ const UnitType& get_unit_type(std::string_view name) {
   return *match;
 }
 
-struct ImportedUnit : MatpowerGenerator {
-  std::string name;
+struct ImportedUnit : CaseGenerator {
   const UnitType* unit_type = nullptr;
 
   double get_min_mw() const { return unit_type->name == "battery" ? -max_mw : 0; }
   bool is_dispatchable() const { return is_in_service && unit_type->turbine_time_s > 0; }
 };
 
-const UnitType& select_unit_type(const ImportedUnit& unit, ImportNotes& notes) {
+const UnitType& select_unit_type(const PowerFlowCase& source, const ImportedUnit& unit,
+                                 ImportNotes& notes) {
   if (unit.max_mw <= 0 && unit.output_mw <= 0) {
-    notes.add_note("Generators with a PMAX of 0 are synchronous condensers", unit.name);
+    notes.add_note(
+        fmt::format("Generators with a {} of 0 are synchronous condensers", source.max_mw_field),
+        unit.name);
     return get_unit_type("synchronous_condenser");
   }
   // `gentype` takes precedence, except that these fuels are more specific than "ST".
@@ -72,17 +78,26 @@ const UnitType& select_unit_type(const ImportedUnit& unit, ImportNotes& notes) {
       }
     }
   }
-  notes.add_note("Generators with no known gentype or genfuel are steam units; see --unit-type",
+  notes.add_note("Generators with no known type or fuel are steam units; see --unit-type",
                  unit.name);
   return unit_types.front();
 }
 
-void apply_output_limits(ImportedUnit& unit, ImportNotes& notes) {
+void apply_output_limits(const PowerFlowCase& source, ImportedUnit& unit, ImportNotes& notes) {
   const double case_output_mw = unit.is_in_service ? unit.output_mw : 0;
+  const std::optional<CaseGovernor> governor =
+      unit.dynamics ? unit.dynamics->governor : std::nullopt;
+  const double valve_mw = governor ? std::max(governor->max_pu * unit.base_mva, 0.0) : 0;
   if (unit.unit_type->name == "synchronous_condenser") {
     unit.max_mw = 0;
+  } else if (valve_mw > 0 && std::max(valve_mw, unit.output_mw) < unit.max_mw &&
+             valve_mw <= max_valve_ratio * unit.base_mva) {
+    notes.add_note("max_mw is the governor's limit, and at least PG", unit.name);
+    unit.max_mw = std::max(valve_mw, unit.output_mw);
   } else if (unit.max_mw >= placeholder_limit || unit.max_mw <= 0) {
-    notes.add_note("PMAX is not given, so max_mw is 1.2 times PG, and at least 1", unit.name);
+    notes.add_note(fmt::format("{} is not given, so max_mw is 1.2 times PG, and at least 1",
+                               source.max_mw_field),
+                   unit.name);
     unit.max_mw = std::max(1.2 * std::abs(unit.output_mw), 1.0);
   }
   unit.output_mw = std::clamp(case_output_mw, unit.get_min_mw(), unit.max_mw);
@@ -91,17 +106,17 @@ void apply_output_limits(ImportedUnit& unit, ImportNotes& notes) {
   }
 }
 
-double compute_demand_mw(const MatpowerCase& source) {
+double compute_demand_mw(const PowerFlowCase& source) {
   constexpr double typical_loss_share = 0.02;
   double demand_mw = 0;
-  for (const MatpowerBus& bus : source.buses) {
+  for (const CaseBus& bus : source.buses) {
     demand_mw += (1 + typical_loss_share) * bus.load_mw;
   }
   return demand_mw;
 }
 
 /// A power flow case may leave both PG and PMAX of its slack generator at 0.
-void assign_slack_output(const MatpowerCase& source, std::vector<ImportedUnit>& units,
+void assign_slack_output(const PowerFlowCase& source, std::vector<ImportedUnit>& units,
                          ImportNotes& notes) {
   double output_mw = 0;
   double capacity_mw = 0;
@@ -121,7 +136,7 @@ void assign_slack_output(const MatpowerCase& source, std::vector<ImportedUnit>& 
 }
 
 /// Feeder loads scale to generation, so an unsolved case would change them.
-void balance_dispatch(const MatpowerCase& source, std::vector<ImportedUnit>& units,
+void balance_dispatch(const PowerFlowCase& source, std::vector<ImportedUnit>& units,
                       ImportNotes& notes) {
   const double demand_mw = compute_demand_mw(source);
   double shortfall_mw = demand_mw;
@@ -147,7 +162,8 @@ void balance_dispatch(const MatpowerCase& source, std::vector<ImportedUnit>& uni
   }
 }
 
-double select_rating_mva(const MatpowerCase& source, const ImportedUnit& unit, ImportNotes& notes) {
+double select_rating_mva(const PowerFlowCase& source, const ImportedUnit& unit,
+                         ImportNotes& notes) {
   if (unit.max_mw == 0) {
     const bool has_limit = unit.max_mvar > 0 && unit.max_mvar < placeholder_limit;
     notes.add_note(has_limit ? "rating_mva is the Mvar limit" : "rating_mva is baseMVA", unit.name);
@@ -164,9 +180,9 @@ double select_rating_mva(const MatpowerCase& source, const ImportedUnit& unit, I
 }
 
 /// A bus with no load and one neighbour is behind the unit's step-up transformer.
-bool is_terminal_bus(const MatpowerCase& source, std::size_t bus) {
+bool is_terminal_bus(const PowerFlowCase& source, std::size_t bus) {
   std::set<std::size_t> neighbours;
-  for (const MatpowerBranch& branch : source.branches) {
+  for (const CaseBranch& branch : source.branches) {
     if (branch.from_bus == bus || branch.to_bus == bus) {
       neighbours.insert(branch.from_bus == bus ? branch.to_bus : branch.from_bus);
     }
@@ -174,7 +190,7 @@ bool is_terminal_bus(const MatpowerCase& source, std::size_t bus) {
   return neighbours.size() == 1 && source.buses[bus].load_mw == 0;
 }
 
-std::vector<ImportedUnit> list_units(const MatpowerCase& source, const ImportOptions& options,
+std::vector<ImportedUnit> list_units(const PowerFlowCase& source, const ImportOptions& options,
                                      ImportNotes& notes) {
   if (source.generators.size() > max_unit_count) {
     throw InputError("{}: the case has {} generators, which exceeds the limit of {}",
@@ -182,53 +198,94 @@ std::vector<ImportedUnit> list_units(const MatpowerCase& source, const ImportOpt
   }
   std::vector<ImportedUnit> units;
   units.reserve(source.generators.size());
-  for (const MatpowerGenerator& generator : source.generators) {
-    units.push_back({generator, fmt::format("G{}", generator.row_number)});
+  for (const CaseGenerator& generator : source.generators) {
+    units.push_back({generator});
   }
   assign_slack_output(source, units, notes);
   for (const auto& [name, type] : options.unit_types) {
     const auto index = find_by_name<std::size_t>(units, name);
     if (!index) {
-      throw InputError("--unit-type: no unit is named \"{}\"; row 1 of mpc.gen is G1", name);
+      throw InputError("--unit-type: no unit is named \"{}\"; the first is {}", name,
+                       units.empty() ? "missing" : units.front().name);
     }
     units[*index].unit_type = &get_unit_type(to_lower_case(type));
   }
   for (ImportedUnit& unit : units) {
     if (unit.unit_type == nullptr) {
-      unit.unit_type = &select_unit_type(unit, notes);
+      unit.unit_type = &select_unit_type(source, unit, notes);
     }
-    apply_output_limits(unit, notes);
+    apply_output_limits(source, unit, notes);
   }
   balance_dispatch(source, units, notes);
   return units;
 }
 
+Unit make_typical_unit(const PowerFlowCase& source, const ImportedUnit& imported,
+                       ImportNotes& notes) {
+  const UnitType& type = *imported.unit_type;
+  return {.name = imported.name,
+          .type = std::string(type.name),
+          .max_mw = imported.max_mw,
+          .rating_mva = select_rating_mva(source, imported, notes),
+          .inertia_h_s = type.inertia_h_s,
+          .damping_pu = type.damping_pu,
+          .droop_pu = 0.05,
+          .servo_time_s = type.servo_time_s,
+          .turbine_time_s = type.turbine_time_s,
+          .primary_response_mw = type.primary_response_share * imported.max_mw};
+}
+
+/// Returns the cells of `bind_machine_columns` and exciter_gain, and sets the case's dynamics.
+std::string format_machine_cells(const PowerFlowCase& source, const ImportedUnit& imported,
+                                 Unit& unit, ImportNotes& notes) {
+  const bool is_machine = imported.unit_type->inertia_h_s > 0;
+  const bool has_dynamics = is_machine && imported.dynamics;
+  if (has_dynamics) {
+    apply_case_dynamics(*imported.dynamics, imported.base_mva, unit, notes);
+  } else {
+    notes.add_note("Inertia, damping, governor, machine and exciter data are typical of the type",
+                   unit.name);
+  }
+  std::string text;
+  for (const MachineColumn& column : bind_machine_columns(unit.machine)) {
+    text += ',';
+    if (has_dynamics) {
+      text += fmt::format("{:.6g}", *column.value);
+    } else if (is_machine && column.value == &unit.machine.transformer_pu &&
+               is_terminal_bus(source, imported.bus)) {
+      notes.add_note("x_transformer_pu is 0 where the bus has no load and one neighbour",
+                     unit.name);
+      text += '0';
+    }
+  }
+  const std::optional<double>& gain = unit.machine.exciter_gain;
+  return text + (gain ? fmt::format(",{:.6g}", *gain) : ",");
+}
+
 }  // namespace
 
-UnitTables format_units(const MatpowerCase& source, const ImportOptions& options,
+UnitTables format_units(const PowerFlowCase& source, const ImportOptions& options,
                         ImportNotes& notes) {
-  notes.add_note(
-      "Inertia, damping, governor, machine and exciter data are typical of each unit's type");
   notes.add_note("Voltage setpoints and Mvar limits are replaced by the plant's own schedule");
   UnitTables tables{
       "unit,substation,type,max_mw,rating_mva,inertia_h_s,damping_pu,droop_pu,servo_time_s,"
-      "turbine_time_s,primary_response_mw,x_transformer_pu\n",
+      "turbine_time_s,primary_response_mw",
       "dispatch,unit,output_mw,online\n"};
-  for (const ImportedUnit& unit : list_units(source, options, notes)) {
-    const UnitType& type = *unit.unit_type;
-    const bool has_transformer_branch = type.inertia_h_s > 0 && is_terminal_bus(source, unit.bus);
-    if (has_transformer_branch) {
-      notes.add_note("x_transformer_pu is 0 where the bus has no load and one neighbour",
-                     unit.name);
-    }
-    tables.units +=
-        fmt::format("{},B{},{},{:.3f},{:.3f},{},{},0.05,{},{},{:.3f},{}\n", unit.name,
-                    source.buses[unit.bus].number, type.name, unit.max_mw,
-                    select_rating_mva(source, unit, notes), type.inertia_h_s, type.damping_pu,
-                    type.servo_time_s, type.turbine_time_s,
-                    type.primary_response_share * unit.max_mw, has_transformer_branch ? "0" : "");
+  MachineData machine;
+  for (const MachineColumn& column : bind_machine_columns(machine)) {
+    tables.units += fmt::format(",{}", column.name);
+  }
+  tables.units += ",exciter_gain\n";
+  for (const ImportedUnit& imported : list_units(source, options, notes)) {
+    Unit unit = make_typical_unit(source, imported, notes);
+    const std::string machine_cells = format_machine_cells(source, imported, unit, notes);
+    tables.units += fmt::format(
+        "{},{},{},{:.3f},{:.3f},{:.5g},{:.5g},{:.3g},{:.3g},{:.3g},{:.3f}{}\n", unit.name,
+        source.buses[imported.bus].get_name(), unit.type, unit.max_mw, unit.rating_mva,
+        unit.inertia_h_s, unit.damping_pu, unit.droop_pu, unit.servo_time_s, unit.turbine_time_s,
+        unit.primary_response_mw, machine_cells);
     tables.dispatch +=
-        fmt::format("peak,{},{:.3f},{}\n", unit.name, unit.output_mw, unit.is_in_service);
+        fmt::format("peak,{},{:.3f},{}\n", unit.name, imported.output_mw, imported.is_in_service);
   }
   return tables;
 }

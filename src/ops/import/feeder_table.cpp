@@ -5,7 +5,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/input/grid_files.hpp"
-#include "ops/matpower/grid_tables.hpp"
+#include "ops/import/grid_tables.hpp"
 
 namespace zomara {
 namespace {
@@ -42,7 +42,7 @@ const Tariff& select_tariff(std::size_t feeder_index) {
 
 }  // namespace
 
-std::string format_feeders(const MatpowerCase& source, double feeder_mw, ImportNotes& notes) {
+std::string format_feeders(const PowerFlowCase& source, double feeder_mw, ImportNotes& notes) {
   notes.add_note(fmt::format("Each bus's load is split into feeders of about {} MW", feeder_mw));
   for (const Tariff& tariff : tariffs) {
     notes.add_note("Tariffs, prices and customer counts are synthetic",
@@ -50,8 +50,8 @@ std::string format_feeders(const MatpowerCase& source, double feeder_mw, ImportN
   }
   std::string text = "feeder,substation,peak_mw,customers,tariff,continuity_price,sheddable\n";
   std::size_t first_index = 0;
-  for (const MatpowerBus& bus : source.buses) {
-    const std::string name = fmt::format("B{}", bus.number);
+  for (const CaseBus& bus : source.buses) {
+    const std::string name = bus.get_name();
     if (bus.load_mw < 0) {
       notes.add_note("Negative loads are exporting feeders that are not sheddable", name);
     }

@@ -1,1 +1,0 @@
-zomara_add_library(matpower PUBLIC zomara::core PRIVATE zomara::input Eigen3::Eigen)

@@ -1,0 +1,1 @@
+zomara_add_test(import zomara::import zomara::input zomara::ac)

@@ -1,1 +1,0 @@
-zomara_add_test(matpower zomara::matpower zomara::input zomara::ac)
