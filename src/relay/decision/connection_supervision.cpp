@@ -11,6 +11,9 @@ constexpr Duration round_timeout = 200ms;
 /// They have issued it by this share of the way from the end of their hold to `minimum_hz`.
 constexpr double overdue_share = 0.35;
 
+/// A round answers an emergency that begins this much later, because it may await cut-off relays.
+constexpr Duration max_answer_age = ShedSchedule::standalone_count * sample_period;
+
 }  // namespace
 
 ConnectionSupervision::ConnectionSupervision(const SystemOptions& options)
@@ -30,6 +33,9 @@ SummaryStatus ConnectionSupervision::classify_summary(GridTime now,
   if (is_live) {
     live_round_time_ = std::max(live_round_time_, issue_time);
   }
+  if (is_valid && issue_time <= now + sample_period) {
+    round_time_ = std::max(round_time_, issue_time);
+  }
   // A link that is slower than a round's whole lifetime must not stop the relay from deciding
   // alone.
   const bool is_missed = issue_time > live_round_time_ && issue_time < expiry;
@@ -39,18 +45,24 @@ SummaryStatus ConnectionSupervision::classify_summary(GridTime now,
 }
 
 void ConnectionSupervision::record_summary(GridTime now, double deviation_hz) {
+  constexpr Duration incident_time = ShedSchedule::incident_count * sample_period;
+  const bool was_connected = is_connected(now);
   summary_time_ = now;
+  const auto begin_emergency = [&](Duration round_age) {
+    first_emergency_time_ = now;
+    oldest_answer_time_ = now - round_age;
+  };
   if (-deviation_hz > emergency_fall_hz_) {
     if (now - std::exchange(last_emergency_time_, now) > timeout) {
-      first_emergency_time_ = now;
+      // A relay that has just started or reconnected does not know when the emergency began.
+      begin_emergency(was_connected ? max_answer_age : incident_time);
     }
     is_round_overdue_ |=
         -deviation_hz > overdue_fall_hz_ && now - first_emergency_time_ > round_timeout;
   } else if (!is_round_overdue_) {
-    first_emergency_time_ = now;  // One faulty concentrator must not release the relay.
+    begin_emergency(max_answer_age);  // One faulty concentrator must not release the relay.
   }
-  if (now - last_emergency_time_ > ShedSchedule::incident_count * sample_period ||
-      live_round_time_ > first_emergency_time_ - ShedSchedule::standalone_count * sample_period) {
+  if (now - last_emergency_time_ > incident_time || round_time_ > oldest_answer_time_) {
     is_round_overdue_ = false;
   }
 }

@@ -36,8 +36,10 @@ class ConnectionSupervision {
   double overdue_fall_hz_;
   GridTime summary_time_ = distant_past;
   GridTime live_round_time_{};  ///< When the newest round that arrived unexpired was issued.
+  GridTime round_time_{};       ///< The same for any round.
   GridTime first_emergency_time_ = distant_past;  ///< Of consecutive summaries that report one.
   GridTime last_emergency_time_ = distant_past;
+  GridTime oldest_answer_time_ = distant_past;  ///< A later round answers that emergency.
   bool is_round_overdue_ = false;
 };
 
