@@ -1,5 +1,7 @@
 #include "concentrator/estimation/balance_recorder.hpp"
 
+#include "concentrator/estimation/sag_removal.hpp"
+
 namespace zomara {
 namespace {
 
@@ -21,6 +23,16 @@ constexpr double rigid_noise_share = 0.005;
 constexpr double load_change_gain = 10;
 constexpr double load_change_retention = 0.6;
 
+/// The flows at a unit's bus are uncertain by this share of its rating.
+constexpr double flow_noise_share = 0.02;
+
+/// The noise of one bus's frequency.
+constexpr double slip_noise_hz = 0.002;
+
+/// A replay leaves each model wrong by this share of its swing, and of its misfit to the flows. The
+/// rest of that misfit is the error of the lines' reactances.
+constexpr double replay_error_share = 0.1;
+
 Eigen::VectorXd to_vector(const std::vector<float>& values) {
   return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
 }
@@ -30,7 +42,7 @@ Eigen::VectorXd to_vector(const std::vector<float>& values) {
 BalanceRecorder::BalanceRecorder(const Grid& grid, const SystemOptions& options)
     : grid_(&grid),
       options_(options),
-      trace_(grid, options),
+      trace_(grid, options, true),
       playback_(grid, options),
       units_(grid.units.size()) {}
 
@@ -106,20 +118,17 @@ void BalanceRecorder::estimate_rigid_response(BalanceSample& sample) {
 }
 
 bool BalanceRecorder::add_frame(GridFrame frame, bool is_upset) {
-  const std::vector<float> raw_voltages_pu = frame.buses.voltages_pu;
   const SampleIndex index = frame.buses.index;
   if (!trace_.add_frame(std::move(frame.buses))) {
     return false;
   }
   playback_.add_frame(trace_);
   const FleetFrame& buses = *trace_.find_frame(index);
-  BalanceSample sample{index, to_vector(buses.voltages_pu), to_vector(buses.angles_rad)};
+  BalanceSample sample{index, to_vector(buses.phasors.voltages_pu), to_vector(buses.angles_rad)};
   for (Eigen::Index bus = 0; bus < sample.voltages_pu.size(); ++bus) {
     sample.is_missing.push_back(std::isnan(buses.raw_hz[bus]));
-    if (!sample.is_missing.back() && raw_voltages_pu[bus] < options_.undervoltage_pu) {
-      sample.voltages_pu[bus] = raw_voltages_pu[bus];
-    }
   }
+  sample.deviations_hz = buses.phasors.deviations_hz;
   estimate_loads(frame, sample);
   for (std::size_t unit = 0; unit < frame.meters.size(); ++unit) {
     sample.units.push_back({frame.meters[unit], playback_.find_point(index)->units[unit]});
@@ -136,6 +145,98 @@ bool BalanceRecorder::add_frame(GridFrame frame, bool is_upset) {
   }
   units_.add_sample(history_, *grid_, is_upset);
   return true;
+}
+
+bool BalanceRecorder::replay_machines(std::span<const BusFrame> frames) {
+  if (!playback_.replay_machines(frames)) {
+    return false;
+  }
+  for (auto sample = history_.end() - std::ssize(frames) + 1; sample != history_.end(); ++sample) {
+    const PlaybackPoint& point = *playback_.find_point(sample->index);
+    for (std::size_t unit = 0; unit < point.units.size(); ++unit) {
+      sample->units[unit].model = point.units[unit];
+    }
+  }
+  return true;
+}
+
+/// How far the modelled rotors have run from their buses in `frames`, in Hz. A loss that is moved
+/// to the wrong edge of a sag makes them swing. It is a geometric mean, as is the next.
+double BalanceRecorder::measure_slip(std::span<const BusFrame> frames) const {
+  double sum = 0;
+  double total_mva = 1e-9;
+  for (std::size_t unit = 0; unit < grid_->units.size(); ++unit) {
+    const Unit& data = grid_->units[unit];
+    if (units_.is_online(unit, frames.back().index) && data.is_synchronous()) {
+      for (const BusFrame& frame : frames) {
+        const double slip_hz = playback_.find_point(frame.index)->units[unit].deviation_hz -
+                               frame.deviations_hz[to_index(data.bus)];
+        sum += data.rating_mva * std::log(std::hypot(slip_hz, slip_noise_hz));
+        total_mva += data.rating_mva;
+      }
+    }
+  }
+  return std::exp(sum / total_mva);
+}
+
+/// How far the newest models are from the flows at their buses, or from their meters, as a share of
+/// their ratings. It is a geometric mean, so a unit that has tripped does not decide it.
+double BalanceRecorder::measure_misfit(SampleIndex before_index) const {
+  const BalanceSample& sample = history_.back();
+  const BusResiduals residuals =
+      compute_residuals(get_context(), before_index, sample.index, sample.index).value();
+  double sum = 0;
+  double total_mva = 1e-9;
+  for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
+    const Unit& data = grid_->units[unit];
+    if (units_.is_online(unit, sample.index) && data.is_synchronous()) {
+      const std::complex<double> error_mva =
+          units_.is_metered(sample, unit)
+              ? units_.get_output(sample, unit).mva -
+                    std::complex<double>(sample.units[unit].get_model_mva())
+              : residuals.get_drawn_mva(data.bus);
+      sum += data.rating_mva *
+             std::log(std::hypot(std::abs(error_mva) / data.rating_mva, flow_noise_share));
+      total_mva += data.rating_mva;
+    }
+  }
+  return std::exp(sum / total_mva);
+}
+
+void BalanceRecorder::replay_fault(SampleIndex before_index, SampleIndex clearing_index) {
+  const int jump_count = ShedSchedule(options_).jump_count;
+  std::vector<BusFrame> frames;
+  for (SampleIndex index = before_index - jump_count; index <= history_.back().index; ++index) {
+    if (find_by_index(history_, index) == nullptr) {
+      return;
+    }
+    frames.push_back(trace_.find_frame(index)->phasors);
+  }
+  struct Explanation {
+    std::vector<BusFrame> frames;
+    double slip = std::numeric_limits<double>::max();
+    double misfit = std::numeric_limits<double>::max();
+  };
+  const auto test_frames = [&](std::vector<BusFrame> candidate) {
+    candidate.erase(candidate.begin(), candidate.begin() + jump_count);
+    if (!replay_machines(candidate)) {
+      return Explanation{};
+    }
+    units_.revise_errors(history_, before_index, *grid_, 0, 0);
+    return Explanation{candidate, measure_slip(candidate), measure_misfit(before_index)};
+  };
+  Explanation best;
+  for (std::vector<BusFrame>& candidate :
+       remove_sag(frames, before_index + 1, clearing_index, jump_count)) {
+    best = std::ranges::min(best, test_frames(std::move(candidate)), {}, &Explanation::slip);
+  }
+  best = std::ranges::min(best, test_frames(std::move(frames)), {}, &Explanation::misfit);
+  if (best.frames.empty()) {
+    return;
+  }
+  replay_machines(best.frames);
+  units_.revise_errors(history_, before_index, *grid_, replay_error_share,
+                       replay_error_share * (best.misfit - flow_noise_share));
 }
 
 }  // namespace zomara

@@ -19,6 +19,11 @@ class BalanceRecorder {
   /// `is_upset` means that a fault drives the playback.
   bool add_frame(GridFrame frame, bool is_upset);
 
+  /// A fault has disturbed the samples after `before_index`, and its clearing was noticed at
+  /// `clearing_index`. Runs the playback through it again, with the phasors that best explain the
+  /// flows at the newest sample.
+  void replay_fault(SampleIndex before_index, SampleIndex clearing_index);
+
   void reject_meter(std::size_t unit, SampleIndex index) {
     units_.reject_meter(unit, index, history_);
   }
@@ -36,6 +41,9 @@ class BalanceRecorder {
  private:
   void estimate_loads(GridFrame& frame, BalanceSample& sample);
   void estimate_rigid_response(BalanceSample& sample);
+  bool replay_machines(std::span<const BusFrame> frames);
+  double measure_slip(std::span<const BusFrame> frames) const;
+  double measure_misfit(SampleIndex before_index) const;
 
   double load_change_share_ = 0;  ///< The largest recent change of the load in one sample.
   const Grid* grid_;

@@ -35,6 +35,7 @@ struct BalanceSample {
   Eigen::VectorXd voltages_pu;
   Eigen::VectorXd angles_rad;  ///< From an arbitrary start.
   Eigen::VectorXd loads_mw;
+  std::vector<float> deviations_hz;
   std::vector<bool> is_missing;  ///< The bus has no reading.
   std::vector<UnitValues> units;
   double tabled_mw = 0;      ///< The closed feeders, at nominal voltage and frequency.

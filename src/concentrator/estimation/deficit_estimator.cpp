@@ -179,14 +179,9 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   const bool is_reread = std::abs(frame.reread_mw) > 0;
   const bool is_upset = is_in_fault() || (!steps_.empty() && steps_.back().kind == Kind::cleared &&
                                           newest <= steps_.back().last_index + 1);
-  const bool has_undervoltage = std::ranges::any_of(
-      frame.buses.voltages_pu,
-      [this](float voltage_pu) { return voltage_pu < options_.undervoltage_pu; });
   if (!recorder_.add_frame(std::move(frame), is_upset)) {
-    has_skipped_frame_ |= has_undervoltage;
     return;
   }
-  const bool was_dark = std::exchange(has_skipped_frame_, false);
   while (!steps_.empty() && newest - steps_.front().first_index > retention_count) {
     steps_.pop_front();
   }
@@ -204,19 +199,25 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   const bool is_settled = steps_.empty() || steps_.back().last_index + 1 < newest - missing_count;
   if (is_in_fault()) {
     track_fault(steps_.back());
-  } else if (missing_count >= ShedSchedule::min_outage_count || was_dark) {
+  } else if (missing_count >= ShedSchedule::min_outage_count) {
     if (is_settled) {
       begin_step(Kind::gap, newest - missing_count);
     }
-    steps_.back().kind = was_dark ? Kind::cleared : steps_.back().kind;
-    steps_.back().follows_fault |= was_dark;
     steps_.back().last_index = newest + schedule_.jump_count - 1;
   } else if (is_reread && is_settled) {
     begin_step(Kind::unread, newest);
   }
+  replay_fault();
   fit_steps();
   if (const std::optional<SampleIndex> onset = is_in_fault() ? std::nullopt : detect_step()) {
-    begin_step(Kind::unlocated, *onset);
+    // The few samples between a clearing and a step cannot size each of them.
+    if (!steps_.empty() && steps_.back().kind == Kind::cleared &&
+        *onset - clearing_index_ <= 2 * schedule_.jump_count) {
+      steps_.back().last_index = *onset + schedule_.jump_count - 2;
+      replay_fault();
+    } else {
+      begin_step(Kind::unlocated, *onset);
+    }
     fit_steps();
   }
   check_claims();

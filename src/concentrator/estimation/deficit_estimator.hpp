@@ -73,8 +73,10 @@ class DeficitEstimator {
   std::optional<SampleIndex> detect_step() const;
   void classify_step(PowerStep& step);
   bool merge_reversed_steps();
-  void begin_fault(std::vector<std::size_t> zone);
+  bool is_phase_jump(const PowerStep& step, const BusResiduals& residuals) const;
+  void begin_fault();
   void track_fault(PowerStep& step);
+  void replay_fault();
 
   void add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index, bool is_inferred);
   bool erase_inferred_trips(SampleIndex index);
@@ -102,8 +104,8 @@ class DeficitEstimator {
   std::deque<PowerStep> steps_;
   std::deque<TrippedUnit> trips_;
   std::vector<TripClaim> claims_;
-  std::vector<std::size_t> fault_zone_;  ///< Of the newest fault.
-  bool has_skipped_frame_ = false;       ///< Too few buses had a normal voltage.
+  Eigen::VectorXcd fault_pattern_;  ///< By bus: how the newest fault's onset changed the phasor.
+  SampleIndex clearing_index_ = 0;  ///< When its clearing was noticed.
   bool may_open_unread_ = false;
 };
 

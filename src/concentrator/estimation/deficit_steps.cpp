@@ -48,8 +48,34 @@ constexpr double min_reversed_share = 0.7;
 /// trip at the clearing withhold the rest.
 constexpr double cleared_share = 0.3;
 
+/// Losses, trips and switched lines stay under 1.2. Phasors with a larger misfit obey no network.
+constexpr double max_passive_misfit = 1.7;
+
+/// Modelled rotors leave their buses by all of their change of speed after a jump of phase that
+/// moves no power, and by none of it after a loss.
+constexpr double max_slip_share = 0.5;
+
+/// A clearing changes the buses in nearly the pattern of its onset.
+constexpr double min_clearing_cosine = 0.7;
+
+/// The playback of a fault is repeated at this many samples after its clearing.
+constexpr int max_replay_age = 3;
+
+/// One clean sample sizes a step with about half of this error.
+constexpr double max_size_error_share = 0.2;
+
 /// Two switchings can add up to a small step, so its own bus must show nearly the resolution.
 constexpr double min_small_flow_share = 0.9;
+
+/// By bus: the change of the voltage, and j times that of the angle. A missing sample is replaced
+/// by the next.
+Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleIndex from,
+                                        SampleIndex to) {
+  const BalanceSample& start = *std::ranges::lower_bound(history, from, {}, &BalanceSample::index);
+  const BalanceSample& end = *std::ranges::lower_bound(history, to, {}, &BalanceSample::index);
+  return (end.voltages_pu - start.voltages_pu) +
+         std::complex(0.0, 1.0) * (end.angles_rad - start.angles_rad);
+}
 
 /// During `step`, in its zone or, if it has none, at any bus.
 double find_lowest_voltage_pu(const BalanceHistory& history, const PowerStep& step) {
@@ -133,8 +159,24 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   if (!residuals) {
     return;
   }
-  if (residuals->modelled_mvar > 0 && merge_reversed_steps()) {
-    return;
+  if (residuals->modelled_mvar > 0) {
+    if (merge_reversed_steps()) {
+      return;
+    }
+    if (residuals->passive_misfit > max_passive_misfit) {
+      if (step.kind != Kind::cleared) {
+        return begin_fault();
+      }
+      // Openings have raised the voltage, and the fault goes on.
+      if (find_by_index(recorder_.get_history(), step.before_index)->tabled_mw -
+                  recorder_.get_history().back().tabled_mw >
+              get_resolution_mw() &&
+          get_newest_index() - step.first_index < ShedSchedule::max_fault_count) {
+        step.kind = Kind::fault;
+        step.last_index = get_newest_index();
+        return;
+      }
+    }
   }
   step.has_pickup = residuals->pickup_mw > min_pickup_share * step.size.mean_mw;
   find_candidates(step, *residuals);
@@ -151,24 +193,24 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   Eigen::Index bus = 0;
   const double load_mw = swing_model_->get_load_mw();
   const bool absorbs_mvar =
-      residuals->drawn_mva.imag().maxCoeff(&bus) >
+      residuals->drawn_mva.imag().maxCoeff() >
       max_step_mvar_share * moved_mw + max_load_mvar_share * load_mw + unknown_mvar;
   // On a small grid, a fault lowers every voltage alike.
   const Trace& means = get_trace().get_means();
   const bool has_dip = means.get_point(step.before_index).voltage_pu -
                            means.get_point(step.last_index + 1).voltage_pu >
                        min_dip_pu + max_dip_pu_per_load * moved_mw / load_mw;
-  if (step.kind != Kind::cleared && (absorbs_mvar || has_dip)) {
-    return begin_fault(residuals->list_zone(bus));
+  if (step.kind != Kind::cleared && (absorbs_mvar || has_dip || is_phase_jump(step, *residuals))) {
+    return begin_fault();
   }
   // A resistive fault absorbs few Mvar, but draws more than any source gave, at a low voltage.
   const Eigen::VectorXd ratios =
       find_by_index(recorder_.get_history(), step.last_index + 1)
           ->voltages_pu.cwiseQuotient(
               find_by_index(recorder_.get_history(), step.before_index)->voltages_pu);
-  if (step.kind != Kind::cleared && ratios.minCoeff(&bus) < max_fault_voltage_ratio &&
+  if (step.kind != Kind::cleared && ratios.minCoeff() < max_fault_voltage_ratio &&
       (step.has_trip ? !step.has_pickup : step.size.mean_mw > step.supply_mw)) {
-    return begin_fault(residuals->list_zone(static_cast<Eigen::Index>(residuals->zones[bus])));
+    return begin_fault();
   }
   const double size_mw = std::abs(step.size.mean_mw);
   Eigen::VectorXd flows_mw = std::copysign(1.0, step.size.mean_mw) * residuals->drawn_mva.real();
@@ -194,12 +236,30 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   step.may_return = find_lowest_voltage_pu(recorder_.get_history(), step) < fault_voltage_ratio;
 }
 
+/// A jump of phase that moves no power turns the modelled rotors, while their buses keep their
+/// frequency. After a real step the buses move at least as far as the rotors.
+bool DeficitEstimator::is_phase_jump(const PowerStep& step, const BusResiduals& residuals) const {
+  const BalanceSample& newest = recorder_.get_history().back();
+  const double load_change_mw =
+      newest.tabled_mw - find_by_index(recorder_.get_history(), step.before_index)->tabled_mw;
+  const double elapsed_s = to_seconds((newest.index - step.last_index) * sample_period);
+  const double pickup_hz =
+      -residuals.pickup_mw * elapsed_s / swing_model_->get_inertia(newest.index);
+  return newest.index - step.last_index > 1 &&
+         std::abs(residuals.pickup_mw) > min_upsetting_load_share * swing_model_->get_load_mw() &&
+         std::abs(load_change_mw) < std::abs(residuals.pickup_mw) / 10 &&
+         (residuals.rotor_change_hz - residuals.bus_change_hz) / pickup_hz > max_slip_share;
+}
+
 /// A shallow fault may show only by its clearing, which reverses it. It has upset the playback like
 /// any other, so the steps since its onset become one. Returns whether the newest step is such a
 /// clearing, and has been removed.
 bool DeficitEstimator::merge_reversed_steps() {
   const PowerStep& newest = steps_.back();
-  if (newest.kind == Kind::cleared) {
+  if (newest.kind == Kind::cleared ||
+      compute_phasor_changes(recorder_.get_history(), newest.before_index, newest.last_index + 1)
+              .real()
+              .sum() < 0) {
     return false;
   }
   const auto onset = std::find_if(steps_.begin(), steps_.end() - 1, [&](const PowerStep& step) {
@@ -218,6 +278,7 @@ bool DeficitEstimator::merge_reversed_steps() {
   for (auto step = onset; step != steps_.end(); ++step) {
     erase_inferred_trips(step->first_index);
   }
+  clearing_index_ = newest.first_index;
   *onset = {.kind = Kind::cleared,
             .before_index = onset->before_index,
             .first_index = onset->first_index,
@@ -227,43 +288,66 @@ bool DeficitEstimator::merge_reversed_steps() {
   return true;
 }
 
-/// The newest step is a fault in `zone`. It may have spoiled the few samples of the step before.
-void DeficitEstimator::begin_fault(std::vector<std::size_t> zone) {
+/// The newest step is a fault. It may have spoiled the few samples of the step before, unless those
+/// have placed and sized it.
+void DeficitEstimator::begin_fault() {
+  const BalanceHistory& history = recorder_.get_history();
+  fault_pattern_ =
+      compute_phasor_changes(history, steps_.back().before_index, steps_.back().last_index + 1);
   remove_inferred_trips(steps_.back().first_index);
-  if (steps_.size() > 1 &&
-      steps_.back().before_index - steps_.end()[-2].last_index < schedule_.jump_count) {
-    steps_.pop_back();
+  if (steps_.size() > 1) {
+    const PowerStep& previous = steps_.end()[-2];
+    const bool is_sized = previous.has_trip ||
+                          (previous.kind == Kind::located &&
+                           previous.size.sigma_mw < max_size_error_share * previous.size.mean_mw);
+    if (!is_sized && steps_.back().before_index - previous.last_index < schedule_.jump_count) {
+      steps_.pop_back();
+    }
   }
+  steps_.back().has_certain_trip = false;
   steps_.back().kind = Kind::fault;
   steps_.back().follows_fault = true;
   steps_.back().last_index = get_newest_index();
   steps_.back().zone.clear();
   steps_.back().candidates.clear();
-  fault_zone_ = std::move(zone);
 }
 
 /// Extends the fault's step until its clearing has left the phasor filter.
 void DeficitEstimator::track_fault(PowerStep& step) {
   const BalanceHistory& history = recorder_.get_history();
-  const BalanceSample& newest = history.back();
-  const auto get_voltage_pu = [&](SampleIndex index) {
-    const BalanceSample* sample = find_by_index(history, index);
-    double voltage_pu = sample == nullptr ? 0 : std::numeric_limits<double>::max();
-    for (const std::size_t bus : fault_zone_) {
-      voltage_pu = sample == nullptr
-                       ? 0
-                       : std::min(voltage_pu, sample->voltages_pu[static_cast<Eigen::Index>(bus)]);
-    }
-    return voltage_pu;
-  };
-  const double earlier_pu = get_voltage_pu(newest.index - 2);
-  const double rise_pu = get_voltage_pu(newest.index) - earlier_pu;
-  const double dip_pu = get_voltage_pu(step.before_index) - earlier_pu;
-  step.last_index = newest.index;
-  if ((rise_pu > min_dip_pu / 2 && rise_pu > cleared_share * dip_pu) ||
-      newest.index - step.first_index > ShedSchedule::max_fault_count) {
+  const SampleIndex newest = history.back().index;
+  const Eigen::VectorXcd changes = compute_phasor_changes(history, newest - 2, newest);
+  const Eigen::VectorXd dips_pu =
+      (-compute_phasor_changes(history, step.before_index, newest - 2).real()).cwiseMax(0);
+  const bool has_recovered = changes.real().maxCoeff() > min_dip_pu / 2 &&
+                             changes.real().dot(dips_pu) > cleared_share * dips_pu.squaredNorm();
+  // A loss can lower the voltage more than a shallow fault does.
+  const double reversal = -changes.dot(fault_pattern_).real();
+  const bool is_reversed = changes.real().sum() > 0 &&
+                           reversal > cleared_share * fault_pattern_.squaredNorm() &&
+                           reversal > min_clearing_cosine * changes.norm() * fault_pattern_.norm();
+  step.last_index = newest;
+  if (has_recovered || is_reversed || newest - step.first_index > ShedSchedule::max_fault_count) {
     step.kind = Kind::cleared;
-    step.last_index = newest.index + schedule_.jump_count - 2;
+    step.last_index = newest + schedule_.jump_count - 2;
+    clearing_index_ = newest;
+  }
+}
+
+/// Each of the first samples after a clearing measures its edge better.
+void DeficitEstimator::replay_fault() {
+  if (steps_.empty() || steps_.back().kind != Kind::cleared) {
+    return;
+  }
+  const PowerStep& step = steps_.back();
+  const BalanceSample& newest = recorder_.get_history().back();
+  const SampleIndex age = newest.index - step.last_index;
+  if (age > 0 && age <= max_replay_age && recorder_.get_units().has_models(newest)) {
+    if (!step.has_certain_trip) {
+      erase_inferred_trips(step.first_index);
+      steps_.back().has_trip = false;
+    }
+    recorder_.replay_fault(step.before_index, clearing_index_);
   }
 }
 

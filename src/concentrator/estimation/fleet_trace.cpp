@@ -42,9 +42,10 @@ constexpr double max_dip_decline_share = 0.08;
 
 }  // namespace
 
-FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options)
+FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options, bool reads_faults)
     : grid_(&grid),
       undervoltage_pu_(options.undervoltage_pu),
+      reads_faults_(reads_faults),
       jump_count_(ShedSchedule(options).jump_count),
       has_relay_(grid.buses.size()),
       usual_voltages_pu_(grid.buses.size(), std::nanf("")),
@@ -91,30 +92,36 @@ bool FleetTrace::add_frame(BusFrame readings) {
   FleetFrame frame{std::move(readings)};
   std::vector<float> valid_hz;
   frame.raw_hz = frame.deviations_hz;
+  frame.phasors = static_cast<const BusFrame&>(frame);
+  // On a small grid, a fault takes every bus under `undervoltage_pu_`.
+  const auto bus_count = std::ranges::count(has_relay_, true);
+  const auto is_normal = [this](float voltage_pu) { return voltage_pu >= undervoltage_pu_; };
+  const bool uses_undervoltage =
+      reads_faults_ && 3 * std::ranges::count_if(frame.voltages_pu, is_normal) < bus_count;
   for (std::size_t bus = 0; bus < frame.raw_hz.size(); ++bus) {
-    if (frame.voltages_pu[bus] < undervoltage_pu_) {
-      ++frame.undervoltage_count;
-      frame.deviations_hz[bus] = frame.voltages_pu[bus] = std::nanf("");
-    }
-    const float deviation_hz = frame.deviations_hz[bus];
-
-    frame.missing_share += std::isnan(deviation_hz) ? weights_->inertia[bus] : 0;
-    if (!std::isnan(deviation_hz)) {
-      valid_hz.push_back(deviation_hz);
-      float& usual_pu = usual_voltages_pu_[bus];
+    float& usual_pu = usual_voltages_pu_[bus];
+    if (is_normal(frame.voltages_pu[bus])) {
       usual_pu = std::isnan(usual_pu)
                      ? frame.voltages_pu[bus]
                      : std::lerp(usual_pu, frame.voltages_pu[bus], usual_voltage_gain);
-      frame.voltages_pu[bus] /= usual_pu;
+    } else if (!std::isnan(frame.voltages_pu[bus])) {
+      ++frame.undervoltage_count;
+      frame.deviations_hz[bus] = uses_undervoltage ? frame.raw_hz[bus] : std::nanf("");
+    }
+    frame.phasors.voltages_pu[bus] /= std::isnan(usual_pu) ? 1 : usual_pu;
+    if (std::isnan(frame.deviations_hz[bus])) {
+      frame.missing_share += weights_->inertia[bus];
+      frame.voltages_pu[bus] = std::nanf("");
+    } else {
+      valid_hz.push_back(frame.deviations_hz[bus]);
+      frame.voltages_pu[bus] = frame.phasors.voltages_pu[bus];
     }
   }
   if (std::exchange(readings_index_, frame.index) == frame.index - 1) {
     frame.advances_hz = skipped_hz_;
     std::ranges::transform(frame.advances_hz, frame.raw_hz, frame.advances_hz.begin(), std::plus());
   }
-  // On a small grid, a fault takes every bus under `undervoltage_pu_`.
-  if (const auto bus_count = std::ranges::count(has_relay_, true);
-      3 * std::ssize(valid_hz) < bus_count) {
+  if (3 * std::ssize(valid_hz) < bus_count) {
     const bool has_angles = 3 * (std::ssize(valid_hz) + frame.undervoltage_count) >= bus_count;
     skipped_hz_ = has_angles ? frame.advances_hz : std::vector<float>();
     return false;
@@ -128,6 +135,11 @@ bool FleetTrace::add_frame(BusFrame readings) {
 
   graph_->fill_missing_values(frame.deviations_hz);
   graph_->fill_missing_values(frame.voltages_pu);
+  if (!reads_faults_) {
+    frame.phasors = static_cast<const BusFrame&>(frame);
+  }
+  graph_->fill_missing_values(frame.phasors.deviations_hz);
+  graph_->fill_missing_values(frame.phasors.voltages_pu);
   oscillation_.add_frame(frame, is_jump, weights_->inertia);
   frame.angles_rad = frame.advances_hz.empty() ? frame.raw_hz : frame.advances_hz;
   graph_->fill_missing_values(frame.angles_rad);

@@ -17,6 +17,8 @@ struct FleetFrame : BusFrame {
   std::vector<float> raw_hz;
   /// The sum of `raw_hz` since the previous frame, or empty if readings in between are missing.
   std::vector<float> advances_hz;
+  /// What drives the machines. It includes readings at low voltage too.
+  BusFrame phasors;
   std::vector<float> angles_rad;  ///< By bus, against the load's mean and from an arbitrary start.
   float lowest_hz = 0;
   float median_hz = 0;
@@ -59,8 +61,8 @@ class FleetTrace {
  public:
   static constexpr std::size_t max_frame_count = count_samples(8s);
 
-  /// `grid` must outlive the object.
-  FleetTrace(const Grid& grid, const SystemOptions& options);
+  /// `grid` must outlive the object. Without `reads_faults`, no reading at low voltage is used.
+  FleetTrace(const Grid& grid, const SystemOptions& options, bool reads_faults = false);
 
   /// Call it before the first frame, and whenever either argument changes.
   void set_weights(const wire::GridModel& model, const std::vector<bool>& is_online);
@@ -132,6 +134,7 @@ class FleetTrace {
 
   const Grid* grid_;
   double undervoltage_pu_;
+  bool reads_faults_;
   int jump_count_;
   std::vector<bool> has_relay_;  ///< By bus.
   std::optional<BusGraph> graph_;

@@ -20,6 +20,9 @@ constexpr double setpoint_time_s = 2;
 /// A rotor that is this far from its bus, in per unit of frequency, has slipped a pole.
 constexpr double max_slip_pu = 0.1;
 
+/// The longest fault, with a step before it and the samples that size it.
+constexpr std::size_t max_checkpoint_count = 2 * ShedSchedule::max_fault_count;
+
 /// The errors are those of the sum over all units, in which most of each unit's own cancels.
 Unit apply_error(Unit unit, MachineError error) {
   MachineData& machine = unit.machine;
@@ -58,7 +61,7 @@ double compute_line_reactance_per_mva(const Grid& grid, BusId bus) {
   return susceptance_mva > 0 ? 1 / susceptance_mva : 0;
 }
 
-double interpolate_voltage_pu(const FleetFrame& previous, const FleetFrame& frame, std::size_t bus,
+double interpolate_voltage_pu(const BusFrame& previous, const BusFrame& frame, std::size_t bus,
                               int step) {
   return previous.voltages_pu[bus] +
          (frame.voltages_pu[bus] - previous.voltages_pu[bus]) * step / steps_per_sample;
@@ -68,6 +71,7 @@ double interpolate_voltage_pu(const FleetFrame& previous, const FleetFrame& fram
 
 GridPlayback::GridPlayback(const Grid& grid, const SystemOptions& options)
     : nominal_hz_(options.nominal_hz),
+      undervoltage_pu_(options.undervoltage_pu),
       motor_(MotorParameters(), 2 * std::numbers::pi * nominal_hz_),
       motors_(grid.buses.size(), motor_.make_steady_state(1)) {
   std::vector<double> ratings_mva(grid.buses.size());
@@ -107,7 +111,7 @@ void GridPlayback::set_outputs(const UnitStates& units) {
   }
 }
 
-void GridPlayback::start_machines(UnitModel& model, const FleetFrame& frame,
+void GridPlayback::start_machines(UnitModel& model, const BusFrame& frame,
                                   double inertial_mw) const {
   model.machines.clear();
   for (int variant = 0; variant < variant_count && model.variants[0].is_synchronous(); ++variant) {
@@ -145,7 +149,7 @@ void GridPlayback::restart_machines(const FleetTrace& trace,
 }
 
 /// Each model works in the frame of its own bus, where the voltage is real.
-void GridPlayback::advance_machines(const FleetFrame& previous, const FleetFrame& frame) {
+void GridPlayback::advance_machines(const BusFrame& previous, const BusFrame& frame) {
   for (int step = 1; step <= steps_per_sample; ++step) {
     double damping_mva = 1e-9;
     double weighted_speed_pu = 0;
@@ -200,7 +204,7 @@ void GridPlayback::start_motors(const FleetFrame& frame, std::size_t bus) {
                          (1 - state.speed_pu.value) / (voltage_pu * voltage_pu);
 }
 
-std::vector<UnitResponse> GridPlayback::read_units(const FleetFrame& frame) const {
+std::vector<UnitResponse> GridPlayback::read_units(const BusFrame& frame) const {
   std::vector<UnitResponse> responses(units_.size());
   for (std::size_t index = 0; index < units_.size(); ++index) {
     const UnitModel& model = units_[index];
@@ -229,7 +233,7 @@ std::vector<UnitResponse> GridPlayback::read_units(const FleetFrame& frame) cons
 }
 
 PlaybackPoint GridPlayback::read_point(const FleetTrace& trace, const FleetFrame& frame) const {
-  PlaybackPoint point{frame.index, read_units(frame)};
+  PlaybackPoint point{frame.index, read_units(frame.phasors)};
   for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
     const double voltage_pu = frame.voltages_pu[bus];
     const double power_pu =
@@ -262,6 +266,7 @@ FleetFrame GridPlayback::advance_through_gap(const FleetFrame& previous, const F
       next.deviations_hz[bus] = std::lerp(last.deviations_hz[bus], frame.deviations_hz[bus], share);
       next.voltages_pu[bus] = std::lerp(last.voltages_pu[bus], frame.voltages_pu[bus], share);
     }
+    next.phasors = static_cast<const BusFrame&>(next);
     advance_machines(last, next);
     advance_motors(last, next);
     advance_governors(std::midpoint(previous.median_hz, frame.median_hz));
@@ -289,17 +294,17 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
     }
   }
   if (previous != nullptr) {
-    advance_machines(*previous, frame);
+    advance_machines(previous->phasors, frame.phasors);
   }
   for (UnitModel& model : units_) {
     const bool has_slipped = std::ranges::any_of(model.machines, [&](const auto& machine) {
       return !(machine.get_emf_pu().real() > 0 && std::abs(machine.get_speed_pu()) < max_slip_pu);
     });
-    const bool is_voltage_usual =
-        std::abs(frame.voltages_pu[to_index(model.variants.back().bus)] - 1) < 0.02;
-    if (previous == nullptr || has_slipped || (model.has_started_in_fault && is_voltage_usual)) {
+    const double voltage_pu = frame.phasors.voltages_pu[to_index(model.variants.back().bus)];
+    if (previous == nullptr || (has_slipped && voltage_pu > undervoltage_pu_) ||
+        (model.has_started_in_fault && std::abs(voltage_pu - 1) < 0.02)) {
       model.setpoint_mw = model.output_mw;
-      start_machines(model, frame, 0);
+      start_machines(model, frame.phasors, 0);
     }
   }
   // Governors see the rotors, which a phase jump does not move.
@@ -309,6 +314,46 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
   if (points_.size() > FleetTrace::max_frame_count) {
     points_.pop_front();
   }
+  save_checkpoint(frame.index);
+}
+
+void GridPlayback::save_checkpoint(SampleIndex index) {
+  Checkpoint checkpoint;
+  if (checkpoints_.size() >= max_checkpoint_count) {
+    checkpoint = std::move(checkpoints_.front());
+    checkpoints_.pop_front();
+  }
+  checkpoint.index = index;
+  checkpoint.machines.resize(units_.size());
+  checkpoint.has_started_in_fault.resize(units_.size());
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    checkpoint.machines[unit] = units_[unit].machines;
+    checkpoint.has_started_in_fault[unit] = units_[unit].has_started_in_fault;
+  }
+  checkpoints_.push_back(std::move(checkpoint));
+}
+
+bool GridPlayback::replay_machines(std::span<const BusFrame> frames) {
+  const Checkpoint* start = find_by_index(checkpoints_, frames.front().index);
+  if (start == nullptr) {
+    return false;
+  }
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    units_[unit].machines = start->machines[unit];
+    units_[unit].has_started_in_fault = start->has_started_in_fault[unit];
+  }
+  checkpoints_.erase(checkpoints_.end() - std::ssize(frames) + 1, checkpoints_.end());
+  for (std::ptrdiff_t index = 1; index < std::ssize(frames); ++index) {
+    advance_machines(frames[index - 1], frames[index]);
+    std::vector<UnitResponse>& responses = points_.end()[index - std::ssize(frames)].units;
+    for (std::size_t unit = 0; UnitResponse & response : read_units(frames[index])) {
+      response.setpoint_mw = responses[unit].setpoint_mw;
+      response.governor_mw = responses[unit].governor_mw;
+      responses[unit++] = response;
+    }
+    save_checkpoint(frames[index].index);
+  }
+  return true;
 }
 
 const PlaybackPoint* GridPlayback::find_point(SampleIndex index) const {

@@ -51,6 +51,11 @@ class GridPlayback {
   /// the newest frame with `inertial_mw`, by unit.
   void restart_machines(const FleetTrace& trace, const std::vector<double>& inertial_mw);
 
+  /// Runs the machines again from the first of `frames`, with the others in place of the measured
+  /// phasors. They are consecutive and end with the newest. Returns false, and changes nothing, if
+  /// the first is too old.
+  bool replay_machines(std::span<const BusFrame> frames);
+
   /// Returns null for a sample that is missing or no longer held.
   const PlaybackPoint* find_point(SampleIndex index) const;
 
@@ -67,20 +72,30 @@ class GridPlayback {
     bool has_started_in_fault = false;  ///< Its exciters then hold the wrong voltage.
   };
 
-  void start_machines(UnitModel& model, const FleetFrame& frame, double inertial_mw) const;
-  void advance_machines(const FleetFrame& previous, const FleetFrame& frame);
+  /// The machines at one sample, by unit.
+  struct Checkpoint {
+    SampleIndex index = 0;
+    std::vector<std::vector<SynchronousMachine<double>>> machines;
+    std::vector<bool> has_started_in_fault;
+  };
+
+  void save_checkpoint(SampleIndex index);
+  void start_machines(UnitModel& model, const BusFrame& frame, double inertial_mw) const;
+  void advance_machines(const BusFrame& previous, const BusFrame& frame);
   FleetFrame advance_through_gap(const FleetFrame& previous, const FleetFrame& frame);
   void advance_governors(double deviation_hz);
   void advance_motors(const FleetFrame& previous, const FleetFrame& frame);
   void start_motors(const FleetFrame& frame, std::size_t bus);
-  std::vector<UnitResponse> read_units(const FleetFrame& frame) const;
+  std::vector<UnitResponse> read_units(const BusFrame& frame) const;
   PlaybackPoint read_point(const FleetTrace& trace, const FleetFrame& frame) const;
 
   double nominal_hz_;
+  double undervoltage_pu_;
   std::vector<UnitModel> units_;
   MotorModel<double> motor_;
   std::vector<MotorState<double>> motors_;  ///< By bus.
   std::deque<PlaybackPoint> points_;
+  std::deque<Checkpoint> checkpoints_;
 };
 
 }  // namespace zomara

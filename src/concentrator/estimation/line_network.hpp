@@ -12,6 +12,13 @@ namespace zomara {
 /// The lines that are in service, with their nameplate data. Vectors are by bus.
 class LineNetwork {
  public:
+  struct Branch {
+    Eigen::Index from_bus = 0;
+    Eigen::Index to_bus = 0;
+    double mw_per_rad = 0;
+    double resistance_ratio = 0;
+  };
+
   LineNetwork(const Grid& grid, const wire::GridModel& model);
 
   /// The DC power flow. What `injections_mw` leave unbalanced is taken in proportion to `loads_mw`.
@@ -26,14 +33,9 @@ class LineNetwork {
   Eigen::VectorXcd compute_exports_mva(const Eigen::VectorXd& angles_rad,
                                        const Eigen::VectorXd& voltages_pu) const;
 
- private:
-  struct Branch {
-    Eigen::Index from_bus = 0;
-    Eigen::Index to_bus = 0;
-    double mw_per_rad = 0;
-    double resistance_ratio = 0;
-  };
+  const std::vector<Branch>& get_branches() const { return branches_; }
 
+ private:
   std::vector<Branch> branches_;
   std::unique_ptr<Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>>> solver_;
 };

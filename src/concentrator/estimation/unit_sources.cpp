@@ -34,12 +34,25 @@ constexpr float offset_retention = 1 - 1.0F / count_samples(4s);
 /// Two class 0.5 transducers, and a scan's uncertain time in a ramp, stay within this share.
 constexpr double max_disagreement_share = 0.04;
 
+float compute_swing_mw(const UnitValues& earlier, const UnitValues& values) {
+  return std::max(std::abs(values.model.inertial_mw), swing_retention * earlier.swing_mw);
+}
+
 }  // namespace
 
 bool UnitSources::is_metered(const BalanceSample& sample, std::size_t unit) const {
   const Record& record = units_[unit];
   return !std::isnan(sample.units[unit].meter.mw + sample.units[unit].meter.mvar) &&
          (sample.index < record.first_rejected_index || sample.index > record.last_rejected_index);
+}
+
+bool UnitSources::has_models(const BalanceSample& sample) const {
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    if (is_online(unit, sample.index) && !is_metered(sample, unit)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 UnitOutput UnitSources::get_output(const BalanceSample& sample, std::size_t unit) const {
@@ -118,8 +131,7 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
     UnitValues& values = sample.units[unit];
     const UnitValues& earlier = (history.size() > 1 ? history.end()[-2] : sample).units[unit];
-    values.swing_mw =
-        std::max(std::abs(values.model.inertial_mw), swing_retention * earlier.swing_mw);
+    values.swing_mw = compute_swing_mw(earlier, values);
     values.upset_mw = std::max<float>(
         {swing_retention * earlier.upset_mw, is_upset ? fault_error_share * values.swing_mw : 0,
          follows_gap ? gap_error_share * static_cast<float>(grid.units[unit].rating_mva) : 0});
@@ -147,6 +159,24 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
           (std::complex(values.meter.mw, values.meter.mvar) - values.get_model_mva());
     } else {
       record.offset_mva.real(offset_retention * record.offset_mva.real());
+    }
+  }
+}
+
+void UnitSources::revise_errors(BalanceHistory& history, SampleIndex index, const Grid& grid,
+                                double swing_share, double rating_share) {
+  ++revision_;
+  for (auto sample = std::ranges::upper_bound(history, index, {}, &BalanceSample::index);
+       sample != history.end(); ++sample) {
+    for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+      UnitValues& values = sample->units[unit];
+      const UnitValues& earlier = sample[-1].units[unit];
+      values.swing_mw = compute_swing_mw(earlier, values);
+      if (!is_metered(history.back(), unit)) {
+        values.upset_mw = std::max(swing_retention * earlier.upset_mw,
+                                   static_cast<float>(swing_share * values.swing_mw +
+                                                      rating_share * grid.units[unit].rating_mva));
+      }
     }
   }
 }

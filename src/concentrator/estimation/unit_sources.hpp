@@ -26,6 +26,11 @@ class UnitSources {
   /// Completes the units of the newest sample of `history`, and checks their meters.
   void add_sample(BalanceHistory& history, const Grid& grid, bool is_upset);
 
+  /// The models after sample `index` have been replaced. The errors of unmetered units are now
+  /// these shares of their swings and ratings.
+  void revise_errors(BalanceHistory& history, SampleIndex index, const Grid& grid,
+                     double swing_share, double rating_share);
+
   /// Starts the units that `states` shows online, and checks each meter against its output.
   void apply_telemetry(const UnitStates& states, BalanceHistory& history, const Grid& grid);
 
@@ -39,6 +44,8 @@ class UnitSources {
     return index >= units_[unit].start_index && index < units_[unit].trip_index;
   }
   bool is_metered(const BalanceSample& sample, std::size_t unit) const;
+  /// Whether a unit that is online has no believable meter.
+  bool has_models(const BalanceSample& sample) const;
   UnitOutput get_output(const BalanceSample& sample, std::size_t unit) const;
 
   /// It changes with every finding about earlier samples.
