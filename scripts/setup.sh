@@ -15,7 +15,7 @@ fi
 test_packages=(
   "${build_packages[@]}"
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev python3
-  python3-pymodbus python3-serial-asyncio tshark
+  openssl python3-pymodbus python3-scapy python3-serial-asyncio tshark
 )
 
 run_as_root() {

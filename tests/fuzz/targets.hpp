@@ -17,12 +17,14 @@ struct FuzzTarget {
 
 std::vector<FuzzTarget> list_parser_targets();
 std::vector<FuzzTarget> list_node_targets();
+FuzzTarget make_iec104_target();
 
 inline std::vector<FuzzTarget> list_fuzz_targets() {
   std::vector<FuzzTarget> targets = list_parser_targets();
   for (const FuzzTarget& target : list_node_targets()) {
     targets.push_back(target);
   }
+  targets.push_back(make_iec104_target());
   return targets;
 }
 

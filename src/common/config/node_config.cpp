@@ -116,6 +116,9 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
     config.link_relays = read_nodes_field(root, "link_relays");
     config.max_terminal_mva = root.get_number("max_terminal_mva", {0, 1e9});
   }
+  if (root.contains("iec104")) {
+    config.iec104 = read_iec104_config(root.get_table("iec104"));
+  }
   for (const TomlTable& table : root.get_tables("peer")) {
     config.peers.push_back(read_peer(table));
     table.reject_unknown_keys();
@@ -158,6 +161,9 @@ std::string format_node_config(const NodeConfig& config, const std::filesystem::
     text += fmt::format("max_terminal_mva = {}\n", config.max_terminal_mva);
   }
   text += format_system_options(config.options, WiringDefault::off);
+  if (config.iec104) {
+    text += format_iec104_config(*config.iec104);
+  }
   for (const Account& account : config.accounts) {
     text += "\n[[account]]\n" + format_string_field("name", account.name) +
             format_string_field("role", account_role_names.at(to_index(account.role))) +

@@ -10,4 +10,12 @@ std::string quote_csv_cell(const std::string& text) {
   return cell;
 }
 
+std::string quote_spreadsheet_text(std::string text) {
+  const std::size_t first = text.find_first_not_of(' ');
+  if (first != std::string::npos && text.find_first_of("=+-@\t\r\n") == first) {
+    text.insert(0, 1, '\'');
+  }
+  return quote_csv_cell(text);
+}
+
 }  // namespace zomara

@@ -10,15 +10,6 @@
 namespace zomara::api {
 namespace {
 
-/// Quotes `text`. A leading apostrophe keeps a spreadsheet from evaluating it as a formula.
-std::string format_text_cell(std::string text) {
-  const std::size_t first = text.find_first_not_of(' ');
-  if (first != std::string::npos && text.find_first_of("=+-@\t\r\n") == first) {
-    text.insert(0, 1, '\'');
-  }
-  return quote_csv_cell(text);
-}
-
 std::string format_time_cell(GridTime time) { return time == GridTime() ? "" : format_utc(time); }
 
 template <typename Number>
@@ -32,7 +23,7 @@ std::string format_reason_cells(const std::optional<ReportedReason>& recorded_re
     return reason.rule + ",,,,,";
   }
   return fmt::format("{},{},{},{},{},{}", reason.rule,
-                     reason.unit.empty() ? "" : format_text_cell(reason.unit),
+                     reason.unit.empty() ? "" : quote_spreadsheet_text(reason.unit),
                      round_value(reason.bound_mw), reason.rank, round_value(reason.preceding_mw),
                      round_value(reason.unavailable_mw));
 }
@@ -40,9 +31,9 @@ std::string format_reason_cells(const std::optional<ReportedReason>& recorded_re
 /// Returns the columns feeder, substation, tariff, customers and operation_count.
 std::string format_key_cells(const Grid& grid, const wire::LogRecord& record) {
   const Feeder& feeder = grid.feeders.at(record.feeder());
-  return fmt::format("{},{},{},{},{}", format_text_cell(feeder.name),
-                     format_text_cell(grid[feeder.substation].name),
-                     format_text_cell(feeder.tariff), feeder.customer_count,
+  return fmt::format("{},{},{},{},{}", quote_spreadsheet_text(feeder.name),
+                     quote_spreadsheet_text(grid[feeder.substation].name),
+                     quote_spreadsheet_text(feeder.tariff), feeder.customer_count,
                      record.operation_count());
 }
 
@@ -74,7 +65,7 @@ HttpResponse get_log_csv(const ApiRequest& request) {
         format_number_cell(record.has_table_version(), record.table_version()),
         format_number_cell(record.has_estimate_mw(), round_value(record.estimate_mw())),
         format_number_cell(record.has_load_mw(), round_value(record.load_mw())),
-        format_text_cell(grid.feeders.at(record.reporter()).name),
+        quote_spreadsheet_text(grid.feeders.at(record.reporter()).name),
         fmt::format("{}", fmt::join(list_lost_fields(record), " ")),
         format_reason_cells(describe_reason(grid, record))};
     text += fmt::format("{}\r\n", fmt::join(cells, ","));
@@ -97,7 +88,7 @@ HttpResponse get_closings_csv(const ApiRequest& request) {
         format_time_cell(committed_time),
         format_number_cell(outage.is_timed(), round_value(outage.get_duration_s())),
         std::string(get_cause_name(record.closing().cause())),
-        format_text_cell(grid.feeders.at(record.reporter()).name)};
+        quote_spreadsheet_text(grid.feeders.at(record.reporter()).name)};
     text += fmt::format("{}\r\n", fmt::join(cells, ","));
   }
   return make_csv_response(request, std::move(text), "zomara-closings.csv");

@@ -48,6 +48,10 @@ class ApiService {
   /// commands and takes their results.
   void advance_commands(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output);
 
+  const api::SystemSummary& get_summary(Now now) {
+    return summary_cache_.get_summary(coordinator_, now);
+  }
+
   void set_accounts(std::vector<Account> accounts) { settings_.accounts = std::move(accounts); }
 
  private:

@@ -1,2 +1,3 @@
 zomara_add_library(coordinator_daemon PUBLIC zomara::http zomara::runtime
-                   PRIVATE zomara::api zomara::console zomara::coordinator zomara::etcd)
+                   PRIVATE zomara::api zomara::console zomara::coordinator zomara::etcd
+                           zomara::iec104)

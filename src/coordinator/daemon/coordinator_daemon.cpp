@@ -25,6 +25,7 @@
 #include "coordinator/api/service.hpp"
 #include "coordinator/console/routes.hpp"
 #include "coordinator/daemon/command_forwarder.hpp"
+#include "coordinator/daemon/iec104_service.hpp"
 #include "coordinator/daemon/mailbox.hpp"
 #include "coordinator/daemon/request_queue.hpp"
 #include "coordinator/daemon/slice_signer.hpp"
@@ -99,6 +100,10 @@ class CoordinatorDaemon {
                           }}) {
     set_monitored_nodes(config);
     update_clock_permissions();
+    if (config.iec104) {
+      iec104_.emplace(config, coordinator_, api_,
+                      std::bind_front(&CoordinatorDaemon::queue_request, this));
+    }
     for (WorkerThread* worker : {&model_worker_, &trip_worker_}) {
       worker->post_task([] { set_thread_priority(ThreadPriority::background); });
     }
@@ -152,6 +157,9 @@ class CoordinatorDaemon {
       update_clock_permissions();
       monitor_servers(now);
       coordinator_.handle_timer(now, output_);
+      if (iec104_) {
+        iec104_->handle_timer(now, output_);
+      }
       const CoordinatorStatus status = coordinator_.get_status(now);
       forwarder_.set_leader(now.monotonic,
                             status.is_synchronized ? status.leader_index : std::nullopt);
@@ -212,7 +220,7 @@ class CoordinatorDaemon {
     }
   }
 
-  /// Runs on the HTTP server's thread.
+  /// Runs on the threads of the HTTP server and the IEC 104 server.
   void queue_request(HttpRequest request, HttpResponder responder) {
     if (!conditions_.get_isolation(config_.self.id).is_inbound_blocked) {
       requests_.add_request(
@@ -303,6 +311,9 @@ class CoordinatorDaemon {
         {"results_dropped", store_responses_.get_dropped_count() + model_sets_.get_dropped_count() +
                                 trip_measurements_.get_dropped_count()}};
     control_.get_counters().add_to(totals);
+    if (iec104_) {
+      totals.merge(iec104_->get_counters());
+    }
     return totals;
   }
 
@@ -345,6 +356,7 @@ class CoordinatorDaemon {
   WorkerThread model_worker_;
   WorkerThread trip_worker_;  ///< Separate, so that a fit never delays the models.
   HttpServer http_server_;
+  std::optional<Iec104Service> iec104_;
 };
 
 }  // namespace

@@ -80,12 +80,13 @@ RequestQueue::RequestClass RequestQueue::classify_request(const HttpRequest& req
 }
 
 Account RequestQueue::authenticate_request(const HttpRequest& request) {
+  const std::scoped_lock lock(config_mutex_);
   return authenticate_token(config_.get_config().accounts, request.token);
 }
 
 HttpResponse RequestQueue::refuse_request(int status, std::string_view reason,
                                           const std::string& message) {
-  refused_counter_.add_events();
+  ++refused_count_;
   HttpResponse response = api::make_error_response(status, reason, message);
   add_common_headers(response);
   return response;

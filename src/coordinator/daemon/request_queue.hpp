@@ -1,12 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
 
 #include "common/config/config_updates.hpp"
 #include "common/http/server.hpp"
-#include "common/transport/counters.hpp"
 
 namespace zomara {
 
@@ -16,7 +16,7 @@ struct QueuedRequest {
   MonotonicTime received_time;
 };
 
-/// Passes requests from the HTTP server's thread to the coordinator's. Each account has one queue
+/// Passes requests from the servers' threads to the coordinator's. Each account has one queue
 /// for views, one for commands and one for other reads. Each cycle serves every queue of views or
 /// commands once, and then one read, so reads delay a view or a command by one request.
 class RequestQueue {
@@ -33,15 +33,14 @@ class RequestQueue {
   /// `config` must outlive the queue.
   explicit RequestQueue(const NodeConfig& config) : config_(config) {}
 
-  /// For the server's thread. Returns a refusal if the body must not be read. The sizes are
+  /// For the HTTP server's thread. Returns a refusal if the body must not be read. The sizes are
   /// those of `HttpLimits::check_header`.
   std::optional<HttpResponse> check_header(MonotonicTime now, const HttpRequest& request,
                                            std::size_t body_size, std::size_t checked_size = 0);
 
-  /// For the server's thread.
   Account authenticate_request(const HttpRequest& request);
 
-  /// For the server's thread. Responds with status 429 if the request's queue is full.
+  /// Responds with status 429 if the request's queue is full.
   void add_request(QueuedRequest queued);
 
   /// Unless `may_read`, it returns only a view or a command.
@@ -49,18 +48,18 @@ class RequestQueue {
 
   static RequestClass classify_request(const HttpRequest& request);
 
-  std::uint64_t get_refused_count() const { return refused_counter_.get_count(); }
+  std::uint64_t get_refused_count() const { return refused_count_; }
 
  private:
   using QueueKey = std::pair<RequestClass, std::string>;
 
   HttpResponse refuse_request(int status, std::string_view reason, const std::string& message);
 
-  // Only the server's thread uses these.
+  std::mutex config_mutex_;
   CurrentConfig config_;
   /// By account: when its past bodies would have been received at the rate limit.
   std::map<std::string, MonotonicTime> body_budget_times_;
-  EventCounter refused_counter_;
+  std::atomic<std::uint64_t> refused_count_ = 0;
 
   std::mutex mutex_;
   std::map<QueueKey, std::deque<QueuedRequest>> queues_;  ///< None is empty.

@@ -116,6 +116,13 @@ struct Coordinator::Implementation {
 
   /// Returns false for an invalid message.
   bool dispatch_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
+    if (sender.role == Role::coordinator && message.has_event_cursor()) {
+      const bool is_valid = is_valid_timestamp(message.event_cursor().write_ns(), now.grid);
+      if (is_valid) {
+        node.replica.propose_event_cursor(message.event_cursor());
+      }
+      return is_valid;
+    }
     if (sender.role == Role::plant || sender.role == Role::coordinator) {
       return node.add_telemetry_part(now.grid, message.unit_telemetry());
     }
@@ -257,6 +264,33 @@ ServerMonitor& Coordinator::get_server_monitor() { return implementation_->node.
 
 void Coordinator::set_metered_units(GridTime now, const std::vector<UnitId>& units) {
   implementation_->node.meters.set_units(now, units);
+}
+
+void Coordinator::advance_event_cursor(const std::string& master, GridTime write_time,
+                                       CoordinatorOutput& output) {
+  const auto message = std::make_shared<wire::Message>();
+  message->mutable_event_cursor()->set_master(master);
+  message->mutable_event_cursor()->set_write_ns(to_nanoseconds(write_time));
+  implementation_->node.replica.propose_event_cursor(message->event_cursor());
+  for (std::uint32_t index = 0; index < get_config().server_counts.coordinator_count; ++index) {
+    if (index != get_config().index) {
+      output.messages.push_back({{Role::coordinator, index}, message});
+    }
+  }
+}
+
+std::optional<GridTime> Coordinator::find_write_time() const {
+  const StoreMirror& mirror = implementation_->node.replica.get_mirror();
+  if (!mirror.is_caught_up() || mirror.is_store_empty()) {
+    return std::nullopt;
+  }
+  return to_grid_time(mirror.get_head().submitted_ns());
+}
+
+std::optional<GridTime> Coordinator::find_event_cursor(const std::string& master) const {
+  const auto& cursors = implementation_->node.replica.get_mirror().get_head().event_cursors();
+  const auto match = std::ranges::find(cursors, master, &wire::EventCursor::master);
+  return match == cursors.end() ? std::nullopt : std::optional(to_grid_time(match->write_ns()));
 }
 
 std::map<UnitId, MeterHealth> Coordinator::get_meter_health(Now now) const {

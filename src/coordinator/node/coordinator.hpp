@@ -63,11 +63,18 @@ class Coordinator {
   ServerMonitor& get_server_monitor();
   /// Optional: the driver lists the units whose meters must report.
   void set_metered_units(GridTime now, const std::vector<UnitId>& units);
+  /// Optional: `master` has acknowledged the events of every write up to `write_time`.
+  void advance_event_cursor(const std::string& master, GridTime write_time,
+                            CoordinatorOutput& output);
 
   const CoordinatorConfig& get_config() const;
   CoordinatorStatus get_status(Now now) const;
   /// Tables, the event log, settings, the audit trail, incidents and load history.
   const CommittedState& get_state() const;
+  /// When the newest write of `get_state` was submitted. Empty while a write is partly read.
+  std::optional<GridTime> find_write_time() const;
+  /// The committed time of `advance_event_cursor`.
+  std::optional<GridTime> find_event_cursor(const std::string& master) const;
   const FleetState& get_fleet() const;
   const FrequencyMonitor& get_frequency_monitor() const;
   const wire::SwitchingState& get_switching_state() const;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/protocol/event_cursor_limits.hpp"
+
 namespace zomara {
 namespace {
 
@@ -20,6 +22,19 @@ constexpr Duration recovery_timeout = 300ms;
 /// While coordinators are updated in turn, those on the previous grid lead for as long as one runs.
 /// Otherwise the first to be updated would leave the others unable to replace it.
 constexpr Duration extended_grid_timeout = election_timeout + 2 * poll_period;
+
+/// Masters that have been removed keep their cursors until they are the oldest of too many.
+void merge_cursor(const wire::EventCursor& cursor,
+                  google::protobuf::RepeatedPtrField<wire::EventCursor>& cursors) {
+  const auto match = std::ranges::find(cursors, cursor.master(), &wire::EventCursor::master);
+  if (match != cursors.end()) {
+    match->set_write_ns(std::max(match->write_ns(), cursor.write_ns()));
+  } else if (static_cast<std::size_t>(cursors.size()) < 2 * max_master_count) {
+    *cursors.Add() = cursor;
+  } else {
+    *std::ranges::min_element(cursors, {}, &wire::EventCursor::write_ns) = cursor;
+  }
+}
 
 }  // namespace
 
@@ -62,12 +77,19 @@ bool Replica::should_campaign(Now now) const {
           request_time_ - *available_since_ >= recovery_timeout);
 }
 
+void Replica::propose_event_cursor(const wire::EventCursor& cursor) {
+  merge_cursor(cursor, proposed_cursors_);
+}
+
 void Replica::submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>& requests) {
   stored::Head head = mirror_.get_head();
   if (mirror_.is_store_empty()) {
     head.set_cluster_id(to_index(boot_id_) ^ static_cast<std::uint64_t>(to_nanoseconds(now.grid)));
   }
   head.set_submitted_ns(to_nanoseconds(now.grid));
+  for (const wire::EventCursor& cursor : std::exchange(proposed_cursors_, {})) {
+    merge_cursor(cursor, *head.mutable_event_cursors());
+  }
   if (!is_leading_) {
     head.set_term(head.term() + 1);
     head.set_leader(index_);

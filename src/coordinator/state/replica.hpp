@@ -44,6 +44,9 @@ class Replica {
   /// The process of coordinator `index` has exited, so a lease that it held needs no wait.
   void handle_peer_exit(std::uint32_t index);
 
+  /// If this node leads, its next write commits `cursor`, unless the stored one is later.
+  void propose_event_cursor(const wire::EventCursor& cursor);
+
   bool can_write() const { return is_leading_ && !write_ && !ineligible_since_; }
   bool is_heartbeat_due(Now now) const { return now.monotonic - lease_start_ >= heartbeat_period; }
   /// Requires `can_write()`. The write ends in `committed` or, with an unknown outcome, `deposed`.
@@ -89,6 +92,7 @@ class Replica {
   bool is_leading_ = false;
   std::optional<MonotonicTime> ineligible_since_;
   MonotonicTime lease_start_;
+  google::protobuf::RepeatedPtrField<wire::EventCursor> proposed_cursors_;
   std::optional<PreparedWrite> write_;
   MonotonicTime write_submit_time_;
   GridTime commit_time_;

@@ -16,6 +16,7 @@
 #include "common/transport/routes.hpp"
 #include "devices/points/host_points.hpp"
 #include "ops/deployment/revision.hpp"
+#include "ops/deployment/unique_name.hpp"
 
 namespace zomara {
 namespace {
@@ -41,29 +42,13 @@ std::string resolve_address(const std::string& name) {
   return address;
 }
 
-/// Reads the name of a host or an account, which is also a file name.
-template <typename Item>
-std::string read_unique_name(const TomlTable& table, const std::vector<Item>& others) {
-  std::string name = table.get_string("name");
-  const bool has_valid_characters = std::ranges::all_of(name, [](unsigned char character) {
-    return std::isalnum(character) != 0 || character >= 0x80 ||
-           std::string_view("-_.@").find(static_cast<char>(character)) != std::string_view::npos;
-  });
-  if (name.empty() || name.size() > 64 || name[0] == '.' || !has_valid_characters) {
-    table.throw_error("name", fmt::format("name must be 1 to 64 bytes of letters, digits, '-', "
-                                          "'_', '@' and, after the first, '.', got \"{}\"",
-                                          name));
-  }
-  if (find_by_name<std::size_t>(others, name)) {
-    table.throw_error("name", fmt::format("name \"{}\" appears twice", name));
-  }
-  return name;
-}
-
 class DeploymentReader {
  public:
   DeploymentReader(const std::filesystem::path& path, const Deployment& previous)
-      : previous_(previous), root_(TomlTable::load(path)), tables_(root_.get_tables("host")) {
+      : path_(path),
+        previous_(previous),
+        root_(TomlTable::load(path)),
+        tables_(root_.get_tables("host")) {
     deployment_.grid_directory = read_path_field(root_, "grid", path);
     point_map_path_ = read_path_field(root_, "points", path);
     unit_point_map_path_ = read_path_field(root_, "unit_points", path);
@@ -79,6 +64,7 @@ class DeploymentReader {
       read_host(table);
     }
     read_accounts();
+    const TomlTable iec104_table = root_.get_table("iec104");
     root_.reject_unknown_keys();
     check_server_counts();
     keep_shared_substations();
@@ -96,6 +82,9 @@ class DeploymentReader {
     add_bus_nodes();
     keep_ports(previous_, deployment_);
     check_ports();
+    if (root_.contains("iec104")) {
+      deployment_.iec104 = read_iec104_plan(iec104_table, deployment_, path_);
+    }
     return std::move(deployment_);
   }
 
@@ -341,6 +330,7 @@ class DeploymentReader {
     }
   }
 
+  std::filesystem::path path_;
   const Deployment& previous_;
   TomlTable root_;
   std::vector<TomlTable> tables_;

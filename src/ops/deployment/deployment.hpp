@@ -9,6 +9,7 @@
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
 #include "common/protocol/account.hpp"
+#include "ops/deployment/iec104_plan.hpp"
 
 namespace zomara {
 
@@ -55,6 +56,7 @@ struct Deployment {
   std::vector<HostPlan> hosts;
   std::vector<AccountPlan> accounts = {{default_operator_name, Access::operator_role},
                                        {"viewer", Access::viewer}};
+  std::optional<Iec104Plan> iec104;
 
   std::uint32_t count_nodes(Role role) const;
   const HostPlan* find_host(std::string_view name) const;

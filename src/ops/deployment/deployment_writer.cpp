@@ -235,6 +235,9 @@ class DeploymentWriter {
       for (const auto& [name, role] : deployment_.accounts) {
         config.accounts.push_back(make_account(name, role, secrets_.tokens.at(name)));
       }
+      if (deployment_.iec104) {
+        config.iec104 = deployment_.iec104->make_config(node, secrets_.tokens);
+      }
     } else if (node.role == Role::plant) {
       config.control_token = host.control_token;
     }

@@ -39,6 +39,16 @@ class ApiCluster {
     advance_time(4s);
   }
 
+  Coordinator& get_coordinator(std::uint32_t index) { return nodes_[index].coordinator; }
+  ApiService& get_service(std::uint32_t index) { return nodes_[index].service; }
+  /// The next step performs it.
+  CoordinatorOutput& get_output(std::uint32_t index) { return nodes_[index].output; }
+
+  std::optional<HttpResponse> take_response(std::uint64_t id) {
+    auto entry = responses_.extract(id);
+    return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+  }
+
   void restart_last_coordinator() {
     const CoordinatorConfig config = nodes_.back().coordinator.get_config();
     nodes_.pop_back();
