@@ -2,7 +2,7 @@
 
 #include "common/protocol/table_orders.hpp"
 #include "concentrator/decision/frequency_need.hpp"
-#include "model/signatures/cut_off_contract.hpp"
+#include "concentrator/decision/silent_reservation.hpp"
 
 namespace zomara {
 namespace {
@@ -30,11 +30,11 @@ constexpr Duration order_hold_time = 2s;
 /// With the rest of a summary, this fills a datagram.
 constexpr std::size_t max_excluded_count = 500;
 
-/// The fall of frequency is measured over this long.
-constexpr int fall_window_count = count_samples(200ms);
+/// The balance needs about this long to halve a wide error.
+constexpr double correction_time_s = 1.2;
 
-/// Silent relays are awaited while the forecast stays within this share of the allowed fall.
-constexpr double max_wait_share = 0.85;
+/// Unread breakers open over about this many samples.
+constexpr int unread_spread_count = count_samples(500ms);
 
 constexpr int evaluation_period_count = count_samples(100ms);
 
@@ -44,6 +44,31 @@ double sum_error_mw(std::span<const LedgerEntry> entries, double cut_mw) {
   for (const LedgerEntry& entry : entries) {
     error_mw += cut_mw > 0 ? entry.error_mw : 0;
     cut_mw -= entry.load_mw;
+  }
+  return error_mw;
+}
+
+/// A load's error shows within the few samples of its opening, and an unread opening at any time.
+UnreadLoad sum_unread_load(std::span<const LedgerEntry> entries, std::optional<double> reach_mw) {
+  UnreadLoad load;
+  double unread_mw = 0;
+  double change_mw = 0;
+  visit_cut(entries, reach_mw, [&](const LedgerEntry& entry, bool /*is_reserved*/) {
+    change_mw += entry.is_moving ? entry.change_mw : 0;
+    if (entry.is_unread && entry.load_mw > 0) {
+      unread_mw += entry.load_mw;
+      load.bus_mw[to_index(entry.bus)] += entry.load_mw;
+    }
+  });
+  load.drift_mw = std::hypot(unread_mw / std::sqrt(unread_spread_count), change_mw / 2);
+  return load;
+}
+
+/// The change of an unheard load is about one standard deviation, so this is two.
+double sum_load_error_mw(std::span<const LedgerEntry> entries) {
+  double error_mw = 0;
+  for (const LedgerEntry& entry : entries) {
+    error_mw += entry.state == FeederState::open ? 2 * entry.change_mw : 0;
   }
   return error_mw;
 }
@@ -65,7 +90,11 @@ wire::IncidentSummary make_summary(const CutSelection& selection) {
 }  // namespace
 
 void CutPlanner::update_incident(const DeficitEstimator& estimator) {
-  incident_ = account_.advance_incident(estimator);
+  const double released_mw = incident_.released_mw;
+  incident_ = account_.advance_incident(estimator, load_error_mw_);
+  if (incident_.released_mw > released_mw + estimator.get_resolution_mw()) {
+    release_index_ = estimator.get_newest_index();
+  }
   if (top_up_ && estimator.get_newest_index() - top_up_->index > ShedSchedule::incident_count) {
     top_up_.reset();
   }
@@ -73,30 +102,13 @@ void CutPlanner::update_incident(const DeficitEstimator& estimator) {
 
 bool CutPlanner::is_disturbed(const DeficitEstimator& estimator) const {
   const std::deque<PowerStep>& steps = estimator.get_steps();
-  return incident_.phase != Phase::steady || top_up_ ||
+  return incident_.phase != Phase::steady || top_up_ || incident_.unreleased.mw > 0 ||
          (!steps.empty() && !steps.back().is_final) ||
          estimator.get_trace().get_sustained_deviation_hz() < -schedule_.low_fall_hz / 2;
 }
 
-/// Returns nothing once the time of silent relays has passed, or frequency cannot wait for them.
-std::optional<double> CutPlanner::compute_reach_mw(const DeficitEstimator& estimator) const {
-  const SampleIndex now = estimator.get_newest_index();
-  const FleetTrace& trace = estimator.get_trace();
-  const int deadline_count =
-      (incident_.is_clear ? CutOffContract::clear_count : CutOffContract::held_count) +
-      schedule_.get_settling_count();
-  const double fall_hz_per_s =
-      trace.get_means().find_fall_hz_per_s(now - fall_window_count, now).value_or(0);
-  const double forecast_hz =
-      trace.get_lowest_deviation_hz() - response_time_s * std::max(fall_hz_per_s, 0.0);
-  if (now - incident_.last_index > deadline_count ||
-      forecast_hz < max_wait_share * (options_.minimum_hz - options_.nominal_hz)) {
-    return std::nullopt;
-  }
-  const double standalone_mw = schedule_.get_standalone_mw(estimator.get_header().load_mw());
-  return incident_.released_mw < standalone_mw / 2
-             ? 0
-             : CutOffContract::reach_share * incident_.released_mw;
+bool CutPlanner::has_new_loss(const DeficitEstimator& estimator) const {
+  return estimator.get_newest_index() == release_index_;
 }
 
 CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
@@ -111,23 +123,42 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
       age > ShedSchedule::incident_count - schedule_.get_settling_count()) {
     return request;
   }
+  // The nearer frequency is to its minimum, the less of the cut can wait for a better estimate.
+  const double margin_hz = forecast_margin_hz(
+      estimator, incident_, sum_progress(entries, std::nullopt).expected_mw, options_);
+  const double tolerable_mw =
+      estimator.get_swing_model().get_inertia(estimator.get_newest_index()) *
+      std::max(margin_hz, 0.0) / correction_time_s;
+  const SilentReservation reservation =
+      reserve_silent_load(estimator, incident_, entries, schedule_);
+  // Relays that run may still open after they have been replaced.
   const bool may_postpone =
-      incident_.release_index - incident_.last_index > ShedSchedule::max_fault_count &&
+      (incident_.release_index - incident_.last_index > ShedSchedule::max_fault_count ||
+       reservation.is_block_running) &&
       age < ShedSchedule::incident_count - completion_count;
   const wire::TableHeader& header = estimator.get_header();
   request.target_mw = incident_.net.mean_mw -
-                      (may_postpone ? max_postponed_share * deficit_mw : 0) -
+                      std::clamp(tolerable_mw - incident_.net.sigma_mw, 0.0,
+                                 may_postpone ? max_postponed_share * deficit_mw : 0) -
                       header.reserve_credit() * header.dependable_reserve_mw();
-  // What has opened unread is part of the cut, and the tolerance applies to all of it.
-  const double sigmas = age < final_estimate_count ? bound_sigmas : final_bound_sigmas;
-  request.limit_mw = add_tolerance(deficit_mw - sigmas * incident_.net.sigma_mw) -
-                     (deficit_mw - incident_.net.mean_mw);
-  request.reach_mw = compute_reach_mw(estimator);
+  request.includes_late_relays = margin_hz > 0;
+  // To replace relays that run is a certain over-shed, which justifies half of the safety margin.
+  if (margin_hz > (reservation.is_block_running ? -get_safety_margin_hz(options_) / 2 : 0)) {
+    request.reach_mw = reservation.reach_mw;
+  }
   const CutProgress progress = sum_progress(entries, request.reach_mw);
-  // To replace silent load in advance risks an over-shed, and gains nothing unless it gives relief.
+  // While unread load is reserved, that covers what it has opened. The tolerance applies to all of
+  // the cut.
+  const PowerEstimate& net = request.reach_mw > 0.0 ? incident_.read_net : incident_.net;
+  const double sigmas = std::clamp(tolerable_mw / (net.sigma_mw + 1e-9) - 1, final_bound_sigmas,
+                                   age < final_estimate_count ? bound_sigmas : final_bound_sigmas);
+  request.limit_mw = add_tolerance(deficit_mw - sigmas * net.sigma_mw) - (deficit_mw - net.mean_mw);
+  // To replace silent load in advance risks an over-shed, and gains only relief or needed time.
   if (progress.reserved_mw > 0 &&
-      is_under_shed(request.limit_mw - progress.reserved_mw, request.target_mw)) {
-    request.limit_mw = std::min(request.limit_mw, request.target_mw);
+      is_under_shed(request.limit_mw - progress.reserved_mw, net.mean_mw)) {
+    if (progress.reserved_mw < 2 * tolerable_mw) {
+      request.limit_mw = std::min(request.limit_mw, net.mean_mw);
+    }
     request.reach_mw = deficit_mw;
   }
   request.limit_mw -=
@@ -149,9 +180,11 @@ bool CutPlanner::request_top_up(const DeficitEstimator& estimator, const CutProg
     evaluated_index_ = now - now % evaluation_period_count;
     const ShedSoFar shed{progress.expected_mw,
                          std::max(0.0, request.target_mw - progress.expected_mw),
-                         last_opening_index};
+                         last_opening_index, top_up_ ? top_up_->unseen_onset : std::nullopt};
     if (const double mw = size_frequency_need_mw(estimator, incident_, shed, schedule_); mw > 0) {
-      top_up_ = {get_first_index(), now, progress.expected_mw + mw};
+      top_up_ = {
+          get_first_index(), now, progress.expected_mw + shed.shortfall_mw + mw,
+          top_up_ ? top_up_->unseen_onset : find_unseen_onset(estimator.get_trace(), schedule_)};
     }
   }
   if (!top_up_ || top_up_->first_index != get_first_index() ||
@@ -179,7 +212,8 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
   const std::vector<LedgerEntry> entries = ledger.list_entries(now, order_id, get_first_index());
   CutRequest request = request_deficit(estimator, entries);
   const CutProgress progress = sum_progress(entries, request.reach_mw);
-  unread_mw_ = progress.unread_mw + progress.error_mw;
+  unread_load_ = sum_unread_load(entries, request.reach_mw);
+  load_error_mw_ = sum_load_error_mw(entries);
   const bool is_top_up =
       request_top_up(estimator, progress, ledger.get_last_opening_index(), request);
   const std::optional<CutSelection> selection = select_rank(entries, request);

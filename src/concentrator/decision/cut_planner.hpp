@@ -18,12 +18,15 @@ class CutPlanner {
   /// Whether a round may be needed soon.
   bool is_disturbed(const DeficitEstimator& estimator) const;
 
+  /// Whether the newest sample has released a loss.
+  bool has_new_loss(const DeficitEstimator& estimator) const;
+
   /// Returns a summary whose round lacks its times, or nothing if no further feeder should open.
   std::optional<wire::IncidentSummary> plan_round(GridTime now, const DeficitEstimator& estimator,
                                                   const ShedLedger& ledger);
 
-  /// What may have opened unread, as of the last `plan_round`.
-  double get_unread_mw() const { return unread_mw_; }
+  /// As of the last `plan_round`.
+  const UnreadLoad& get_unread_load() const { return unread_load_; }
 
  private:
   /// An amount that frequency needs, with what had been shed when it was measured.
@@ -31,9 +34,9 @@ class CutPlanner {
     SampleIndex first_index = 0;  ///< From which the ledger counts `total_mw`.
     SampleIndex index = 0;
     double total_mw = 0;
+    std::optional<SampleIndex> unseen_onset;  ///< As in `ShedSoFar`.
   };
 
-  std::optional<double> compute_reach_mw(const DeficitEstimator& estimator) const;
   CutRequest request_deficit(const DeficitEstimator& estimator,
                              std::span<const LedgerEntry> entries) const;
   bool request_top_up(const DeficitEstimator& estimator, const CutProgress& progress,
@@ -47,8 +50,10 @@ class CutPlanner {
   IncidentAccount account_;
   IncidentDeficit incident_;
   std::optional<TopUp> top_up_;
+  SampleIndex release_index_ = 0;
   SampleIndex evaluated_index_ = 0;
-  double unread_mw_ = 0;
+  UnreadLoad unread_load_;
+  double load_error_mw_ = 0;  ///< How much less the opened feeders may have carried than tabled.
 };
 
 }  // namespace zomara

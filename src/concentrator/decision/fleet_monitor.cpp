@@ -27,6 +27,9 @@ constexpr Duration max_frame_gap = 5 * sample_period;
 /// The balance needs this much of a baseline.
 constexpr Duration min_history_time = 100ms;
 
+/// Summaries continue for this long after one substation has read a low frequency.
+constexpr Duration low_reading_hold_time = 400ms;
+
 bool is_valid_header(const wire::TableHeader& header, GridTime now) {
   const auto is_past = [now](std::int64_t ns) { return ns >= 0 && to_grid_time(ns) <= now + 1s; };
   return is_past(header.planned_ns()) && is_past(header.telemetry_ns()) &&
@@ -175,15 +178,33 @@ bool FleetMonitor::has_whole_view(GridTime now) const {
 
 /// A concentrator that has followed the grid for less than a peer may have missed a loss, so it
 /// only passes on that peer's rounds.
-bool FleetMonitor::can_decide(GridTime now) const {
-  const GridTime own_start = peers_[index_].history_start;
-  const auto knows_more = [&](const Peer& peer) {
-    return now - peer.update_time <= peer_timeout &&
-           peer.history_start < own_start - min_history_time &&
-           now - own_start < ShedSchedule::incident_count * sample_period;
+bool FleetMonitor::is_deferring(GridTime now, const Peer& peer) const {
+  const auto knows_more = [&](const Peer& other) {
+    return now - other.update_time <= peer_timeout &&
+           other.history_start < peer.history_start - min_history_time;
   };
-  return has_whole_view(now) && now - own_start >= min_history_time &&
-         std::ranges::none_of(peers_, knows_more);
+  return peer.history_start > now - min_history_time ||
+         (now - peer.history_start < ShedSchedule::incident_count * sample_period &&
+          std::ranges::any_of(peers_, knows_more));
+}
+
+bool FleetMonitor::can_decide(GridTime now) const {
+  return has_whole_view(now) && !is_deferring(now, peers_[index_]);
+}
+
+/// Two rounds that exclude different feeders can open more than either. So the concentrators that
+/// can decide take turns, one sample each, and each plans with the rounds of the others.
+bool FleetMonitor::has_turn(GridTime now) const {
+  SampleIndex count = 0;
+  SampleIndex own_turn = 0;
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    const Peer& peer = peers_[index];
+    own_turn = index == index_ ? count : own_turn;
+    count += index == index_ || (now - peer.update_time <= peer_timeout && !is_deferring(now, peer))
+                 ? 1
+                 : 0;
+  }
+  return estimator_.get_newest_index() % count == own_turn;
 }
 
 void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
@@ -205,11 +226,12 @@ void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
   const bool is_adaptive =
       options_.scheme == Scheme::adaptive && !options_.naive_independent_shares;
   if (!is_adaptive || !can_decide(now) || !planner_.is_disturbed(estimator_)) {
-    return estimator_.set_unread_load(0);
+    return estimator_.set_unread_load({});
   }
   std::optional<wire::IncidentSummary> summary = planner_.plan_round(now, estimator_, ledger_);
-  estimator_.set_unread_load(planner_.get_unread_mw());
-  if (summary) {
+  estimator_.set_unread_load(planner_.get_unread_load());
+  // The first round for a loss waits for nothing.
+  if (summary && (planner_.has_new_loss(estimator_) || has_turn(now))) {
     summary->mutable_round()->set_issued_ns(to_nanoseconds(now));
     summary->mutable_round()->set_expiry_ns(
         to_nanoseconds(now + frames_.get_latency() + round_lifetime));
@@ -269,7 +291,7 @@ void FleetMonitor::handle_timer(GridTime now, Outbox& outbox) {
                       (planner_.is_disturbed(estimator_) ||
                        now - to_grid_time(summary_.round().issued_ns()) <
                            ShedSchedule::incident_count * sample_period ||
-                       now - low_reading_time_ < signature_length * sample_period)) {
+                       now - low_reading_time_ < low_reading_hold_time)) {
     send_summary(now, outbox);
   }
 }

@@ -45,7 +45,9 @@ class FleetMonitor {
   void send_facts(GridTime now, Outbox& outbox);
   void send_update(GridTime now, wire::FactUpdate update, Outbox& outbox) const;
   bool has_whole_view(GridTime now) const;
+  bool is_deferring(GridTime now, const Peer& peer) const;
   bool can_decide(GridTime now) const;
+  bool has_turn(GridTime now) const;
   void advance_decision(GridTime now, Outbox& outbox);
   bool adopt_round(GridTime now, const wire::IncidentSummary& summary);
   void send_summary(GridTime now, Outbox& outbox);

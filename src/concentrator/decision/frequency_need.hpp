@@ -9,9 +9,22 @@ struct ShedSoFar {
   double mw = 0;            ///< In this incident.
   double shortfall_mw = 0;  ///< What the released deficit still lacks.
   SampleIndex last_opening_index = 0;
+  /// Of a loss that preceded the first sample, and that only the swing equation has sized.
+  std::optional<SampleIndex> unseen_onset;
 };
 
-/// How much more frequency needs than the released losses have given: for a ramp, for load, for a
+/// If frequency was already falling at the first sample, returns when that fall left nominal.
+std::optional<SampleIndex> find_unseen_onset(const FleetTrace& trace, const ShedSchedule& schedule);
+
+/// How far above its minimum the decision keeps frequency, for the swing that follows a shed.
+double get_safety_margin_hz(const SystemOptions& options);
+
+/// How far the lowest bus would stay above that safety margin, if a
+/// round stopped its fall now. `shed_mw` has opened in `incident`, or is opening.
+double forecast_margin_hz(const DeficitEstimator& estimator, const IncidentDeficit& incident,
+                          double shed_mw, const SystemOptions& options);
+
+/// How much more frequency needs than the released losses will give: for a ramp, for load, for a
 /// loss with no baseline, and for recovery. It is measured after the last opening and the last
 /// step, and is the least that suffices, within the tolerance or the swing equation's bound.
 double size_frequency_need_mw(const DeficitEstimator& estimator, const IncidentDeficit& incident,

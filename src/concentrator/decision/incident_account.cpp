@@ -41,8 +41,7 @@ void IncidentAccount::add_loss(SampleIndex before_index, SampleIndex index, doub
   if (incident.phase != Phase::shedding ||
       index - incident.last_index > ShedSchedule::incident_count) {
     incident = {Phase::shedding, index, index};
-    tally.trip_variance = tally.minor_mw = 0;
-    tally.has_released_step = false;
+    tally.trip_variance = tally.step_variance = tally.minor_mw = tally.uncut_mw = 0;
   }
   incident.first_index = std::min(incident.first_index, before_index + 1);
   incident.last_index = std::max(incident.last_index, index);
@@ -58,7 +57,7 @@ void IncidentAccount::move_released_entries(SampleIndex index, Tally& tally) con
     const bool is_released = release != release_indexes_.end() && release->second < index;
     if (is_released) {
       add_loss(entry.step->before_index, entry.step->first_index, entry.mw, tally);
-      tally.has_released_step = true;
+      tally.step_variance += std::pow(entry.step->size.sigma_mw, 2);
       tally.incident.release_index = release->second;
     }
     return is_released || index - entry.step->first_index > ShedSchedule::incident_count;
@@ -70,6 +69,11 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   const PowerStep& step = estimator.get_steps()[step_index];
   double mw = step.size.mean_mw;
   const bool is_significant = std::abs(mw) > significant_sigmas * step.size.sigma_mw;
+  if (step.kind == Kind::unread && mw > 0 && tally.incident.phase == Phase::shedding) {
+    const double uncut_mw = std::min(mw, tally.load_error_mw - tally.uncut_mw);
+    tally.uncut_mw += uncut_mw;
+    mw -= uncut_mw;
+  }
   // Generation that returns cancels its loss.
   for (auto entry = tally.held.rbegin(); mw < 0 && entry != tally.held.rend(); ++entry) {
     const double returned_mw = std::min(-mw, entry->mw);
@@ -145,33 +149,90 @@ bool IncidentAccount::may_release(const DeficitEstimator& estimator, const Entry
             (is_lasting && entry.mw > 1.5 * estimator.get_resolution_mw()))));
 }
 
+void IncidentAccount::update_unreleased_loss(const DeficitEstimator& estimator,
+                                             const Tally& tally) {
+  const SampleIndex now = estimator.get_newest_index();
+  if (release_indexes_.contains(unreleased_.index) ||
+      now - unreleased_.index > ShedSchedule::incident_count) {
+    unreleased_ = {};
+  }
+  for (const Entry& entry : tally.held) {
+    const PowerStep& step = *entry.step;
+    if (entry.mw > std::max(unreleased_.mw, 2 * estimator.get_resolution_mw()) &&
+        entry.mw < step.supply_mw && now - step.first_index > ShedSchedule::max_fault_count &&
+        now - step.first_index < ShedSchedule::lasting_loss_count &&
+        estimator.has_frequency_fallen(step.before_index, entry.mw)) {
+      unreleased_ = {step.first_index, entry.mw};
+    }
+  }
+}
+
+/// The ledger now counts these openings, so their surplus no longer does.
+void IncidentAccount::add_reread(const Reread& reread, Tally& tally) {
+  double mw = reread.mw;
+  for (Entry& drop : tally.drops) {
+    const bool is_in_gap =
+        drop.step->first_index < reread.index &&
+        (drop.step->kind == Kind::unread ? drop.step->first_index + ShedSchedule::incident_count
+                                         : drop.step->last_index) > reread.gap_index;
+    const double cancelled_mw = is_in_gap ? std::clamp(mw, 0.0, drop.mw) : 0;
+    drop.mw -= cancelled_mw;
+    mw -= cancelled_mw;
+  }
+}
+
 /// A surplus that follows a loss offsets it. One just before it does so only as far as frequency
 /// would rise too fast, because cut-off relays shed the whole loss.
-double IncidentAccount::sum_offset_mw(const DeficitEstimator& estimator, const Tally& tally) const {
-  const IncidentDeficit& incident = tally.incident;
+void IncidentAccount::sum_net_deficit(const DeficitEstimator& estimator, std::size_t step_count,
+                                      Tally& tally) const {
+  IncidentDeficit& incident = tally.incident;
+  double unread_mw = 0;
   double later_mw = 0;
   double earlier_mw = 0;
   for (const Entry& drop : tally.drops) {
     const SampleIndex age = incident.first_index - drop.step->first_index;
     if (age <= 0 && drop.step->kind == Kind::unread) {
-      later_mw += drop.mw;
+      unread_mw += drop.mw;
     } else if (age <= max_offset_count) {
       (age < -schedule_.jump_count ? later_mw : earlier_mw) += drop.mw;
     }
   }
   const double inertia = estimator.get_swing_model().get_inertia(estimator.get_newest_index());
-  return std::max(0.0, later_mw - std::max(0.0, tally.minor_mw)) +
-         std::max(0.0, earlier_mw - schedule_.get_safe_surplus_mw(inertia));
+  earlier_mw = std::max(0.0, earlier_mw - schedule_.get_safe_surplus_mw(inertia));
+  const auto sum_offset_mw = [&](double surplus_mw) {
+    return std::max(0.0, surplus_mw - std::max(0.0, tally.minor_mw)) + earlier_mw;
+  };
+  const std::deque<PowerStep>& steps = estimator.get_steps();
+  const std::size_t first_step =
+      std::ranges::lower_bound(steps, incident.first_index, {}, &PowerStep::first_index) -
+      steps.begin();
+  // The errors of steps partly cancel, and those of a trip's remainder count only with a step.
+  const double sum_variance = std::pow(estimator.sum_steps(first_step, step_count).sigma_mw, 2);
+  double unread_variance = 0;
+  for (std::size_t index = first_step; index < step_count; ++index) {
+    unread_variance +=
+        steps[index].kind == Kind::unread ? std::pow(steps[index].size.sigma_mw, 2) : 0;
+  }
+  const double read_offset_mw = sum_offset_mw(later_mw);
+  const double read_variance =
+      read_offset_mw > 0 ? sum_variance : std::min(sum_variance, tally.step_variance);
+  incident.read_net = {incident.released_mw - read_offset_mw,
+                       std::sqrt(tally.trip_variance + read_variance)};
+  incident.net = {
+      incident.released_mw + tally.uncut_mw - sum_offset_mw(later_mw + unread_mw),
+      std::sqrt(tally.trip_variance + std::min(sum_variance, read_variance + unread_variance))};
 }
 
-IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estimator) {
+IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estimator,
+                                                  double load_error_mw) {
   const SampleIndex now = estimator.get_newest_index();
   const std::deque<PowerStep>& steps = estimator.get_steps();
   release_indexes_.erase(release_indexes_.begin(),
                          release_indexes_.lower_bound(steps.empty() ? now : steps[0].first_index));
   const bool is_newest_sized = steps.empty() || steps.back().last_index < now;
   const std::size_t sized_count = steps.size() - (is_newest_sized ? 0 : 1);
-  Tally tally;
+  Tally tally{.load_error_mw = load_error_mw};
+  auto reread = estimator.get_rereads().begin();
   double uncertain_mw = 0;
   auto trip = estimator.get_trips().begin();
   for (std::size_t index = 0; index <= sized_count; ++index) {
@@ -192,6 +253,9 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
       add_loss(trip->before_index, trip->index, trip->output.mean_mw, tally);
       tally.trip_variance += std::pow(trip->output.sigma_mw, 2);
       tally.incident.unit = trip->unit;
+    }
+    for (; reread != estimator.get_rereads().end() && reread->index < onset; ++reread) {
+      add_reread(*reread, tally);
     }
     move_released_entries(onset, tally);
     if (index < sized_count) {
@@ -214,6 +278,8 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
       now - incident.last_index > ShedSchedule::incident_count) {
     incident = {.returned_mw = incident.returned_mw};
   }
+  update_unreleased_loss(estimator, tally);
+  incident.unreleased = unreleased_;
   incident.held_mw = uncertain_mw;
   for (const Entry& entry : tally.held) {
     const bool may_be_released = now - entry.step->first_index < ShedSchedule::lasting_loss_count;
@@ -225,19 +291,13 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
         tally.held.empty() ? now : tally.held.front().step->first_index;
     return incident;
   }
-  incident.is_clear = std::ranges::none_of(steps, [&](const PowerStep& step) {
-    return step.follows_fault &&
-           step.last_index > incident.last_index - ShedSchedule::lasting_loss_count;
-  });
-  const double offset_mw = sum_offset_mw(estimator, tally);
-  const std::size_t first_step =
-      std::ranges::lower_bound(steps, incident.first_index, {}, &PowerStep::first_index) -
-      steps.begin();
-  const double step_sigma_mw = tally.has_released_step || offset_mw > 0
-                                   ? estimator.sum_steps(first_step, sized_count).sigma_mw
-                                   : 0;
-  incident.net = {incident.released_mw - offset_mw,
-                  std::sqrt(tally.trip_variance + step_sigma_mw * step_sigma_mw)};
+  incident.is_clear =
+      incident.last_index - incident.first_index <= 2 * schedule_.jump_count &&
+      std::ranges::none_of(steps, [&](const PowerStep& step) {
+        return step.follows_fault &&
+               step.last_index > incident.last_index - ShedSchedule::lasting_loss_count;
+      });
+  sum_net_deficit(estimator, sized_count, tally);
   return incident;
 }
 

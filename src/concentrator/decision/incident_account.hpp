@@ -9,6 +9,13 @@ namespace zomara {
 /// From a sample until the openings that it causes have stopped the fall at every bus.
 inline constexpr double response_time_s = 0.3;
 
+/// A loss that has outlasted any fault and lowered frequency, and has not been released. Its
+/// generation has usually returned.
+struct UnreleasedLoss {
+  SampleIndex index = 0;
+  double mw = 0;  ///< Its largest size.
+};
+
 /// The sum of the losses that are less than 10 s apart.
 struct IncidentDeficit {
   enum class Phase : std::uint8_t {
@@ -22,11 +29,13 @@ struct IncidentDeficit {
   SampleIndex last_index = 0;     ///< The onset of the newest released loss.
   SampleIndex release_index = 0;  ///< When that loss was released.
   PowerEstimate net;              ///< The released losses, less the surplus that has followed them.
+  PowerEstimate read_net;         ///< The same, less no surplus that unread breakers have caused.
   double released_mw = 0;         ///< Without that surplus.
   double held_mw = 0;             ///< Losses that wait for their release.
   double optional_mw = 0;         ///< Imbalance that is shed only as far as frequency needs it.
   double returned_mw = 0;         ///< Load that has dropped and come back.
-  bool is_clear = false;          ///< No fault is near the newest released loss.
+  UnreleasedLoss unreleased;
+  bool is_clear = false;              ///< The newest released loss is the first, and near no fault.
   std::optional<std::uint32_t> unit;  ///< If the newest released loss is a trip.
 };
 
@@ -35,7 +44,8 @@ class IncidentAccount {
  public:
   explicit IncidentAccount(const SystemOptions& options) : options_(options), schedule_(options) {}
 
-  IncidentDeficit advance_incident(const DeficitEstimator& estimator);
+  /// The feeders that have opened may have carried up to `load_error_mw` less than the ledger says.
+  IncidentDeficit advance_incident(const DeficitEstimator& estimator, double load_error_mw);
 
  private:
   /// What remains of one step.
@@ -52,17 +62,23 @@ class IncidentAccount {
     std::vector<Entry> drops;  ///< Of load, or openings that nobody has read.
     double trip_variance = 0;
     double minor_mw = 0;  ///< The steps since the first loss that may be errors of the balance.
-    bool has_released_step = false;
+    double step_variance = 0;  ///< Of the released steps.
+    double load_error_mw = 0;  ///< What unread steps may still add to `uncut_mw`.
+    double uncut_mw = 0;       ///< How much less the opened feeders have carried than tabled.
   };
 
   static void add_loss(SampleIndex before_index, SampleIndex index, double mw, Tally& tally);
   void add_step(const DeficitEstimator& estimator, std::size_t step_index, Tally& tally) const;
   void move_released_entries(SampleIndex index, Tally& tally) const;
   bool may_release(const DeficitEstimator& estimator, const Entry& entry, double held_mw) const;
-  double sum_offset_mw(const DeficitEstimator& estimator, const Tally& tally) const;
+  void update_unreleased_loss(const DeficitEstimator& estimator, const Tally& tally);
+  static void add_reread(const Reread& reread, Tally& tally);
+  void sum_net_deficit(const DeficitEstimator& estimator, std::size_t step_count,
+                       Tally& tally) const;
 
   SystemOptions options_;
   ShedSchedule schedule_;
+  UnreleasedLoss unreleased_;
   std::map<SampleIndex, SampleIndex> release_indexes_;  ///< By the first sample of a step.
 };
 

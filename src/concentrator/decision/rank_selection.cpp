@@ -4,23 +4,15 @@ namespace zomara {
 
 CutProgress sum_progress(std::span<const LedgerEntry> entries, std::optional<double> reach_mw) {
   CutProgress progress;
-  double position_mw = 0;
-  for (const LedgerEntry& entry : entries) {
+  visit_cut(entries, reach_mw, [&](const LedgerEntry& entry, bool is_reserved) {
     const double load_mw = std::max(entry.load_mw, 0.0F);
-    const bool is_reserved = entry.state == FeederState::silent && reach_mw &&
-                             (position_mw + load_mw / 2 < *reach_mw || entry.was_in_round);
     const bool is_expected =
         entry.state == FeederState::open || entry.state == FeederState::opening;
-    position_mw += load_mw;
-    if (is_expected || is_reserved || entry.state == FeederState::pending) {
-      progress.expected_mw += is_expected ? entry.load_mw : 0;
-      progress.possible_mw += is_expected ? entry.load_mw : load_mw;
-      progress.error_mw += entry.error_mw;
-      progress.moving_mw += is_reserved || entry.state == FeederState::open ? 0 : load_mw;
-      progress.reserved_mw += is_reserved ? load_mw : 0;
-      progress.unread_mw += entry.is_unread ? load_mw : 0;
-    }
-  }
+    progress.expected_mw += is_expected ? entry.load_mw : 0;
+    progress.possible_mw += is_expected ? entry.load_mw : load_mw;
+    progress.moving_mw += is_reserved || entry.state == FeederState::open ? 0 : load_mw;
+    progress.reserved_mw += is_reserved ? load_mw : 0;
+  });
   return progress;
 }
 
@@ -36,7 +28,7 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
   CutSelection selection;
   for (const LedgerEntry& entry : entries) {
     const bool is_available = entry.state == FeederState::available;
-    if (!is_available && entry.state != FeederState::late) {
+    if (!is_available && !(entry.state == FeederState::late && request.includes_late_relays)) {
       continue;
     }
     const double possible_mw =
@@ -56,7 +48,8 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
   selection.expected_mw = progress.expected_mw;
   for (const LedgerEntry& entry : entries) {
     if (entry.rank <= selection.rank &&
-        (entry.state == FeederState::silent || entry.state == FeederState::stuck)) {
+        (entry.state == FeederState::silent || entry.state == FeederState::stuck ||
+         entry.is_overdue || (entry.state == FeederState::late && !request.includes_late_relays))) {
       selection.excluded.push_back(entry.feeder);
     }
   }

@@ -16,6 +16,8 @@ struct CutRequest {
   /// Silent relays within this much of the table, or in a round, may still open. With no value,
   /// none may.
   std::optional<double> reach_mw;
+  /// If false, late relays count as silent, so a round excludes and replaces them.
+  bool includes_late_relays = true;
 };
 
 /// The sums of the ledger before any further round.
@@ -24,8 +26,6 @@ struct CutProgress {
   double possible_mw = 0;  ///< That, and what else may open.
   double moving_mw = 0;    ///< Commanded or in a round, and not read open yet.
   double reserved_mw = 0;  ///< The part of `possible_mw` that is silent.
-  double unread_mw = 0;    ///< The part of `possible_mw` whose breakers nobody reads.
-  double error_mw = 0;  ///< How much more all of it may carry, unless the balance has shown that.
 };
 
 struct CutSelection {
@@ -34,7 +34,24 @@ struct CutSelection {
   std::vector<FeederId> excluded;  ///< Within `rank`, and not counted. They must not follow it.
 };
 
-/// `entries` ascend by rank.
+/// Calls `visit(entry, is_reserved)` for each entry that is open or may open. `entries` ascend by
+/// rank.
+template <typename Visitor>
+void visit_cut(std::span<const LedgerEntry> entries, std::optional<double> reach_mw,
+               Visitor visit) {
+  double position_mw = 0;
+  for (const LedgerEntry& entry : entries) {
+    const double load_mw = std::max(entry.load_mw, 0.0F);
+    const bool is_reserved = entry.state == FeederState::silent && reach_mw &&
+                             (position_mw + load_mw / 2 < *reach_mw || entry.was_in_round);
+    position_mw += load_mw;
+    if (is_reserved || entry.state == FeederState::open || entry.state == FeederState::opening ||
+        entry.state == FeederState::pending) {
+      visit(entry, is_reserved);
+    }
+  }
+}
+
 CutProgress sum_progress(std::span<const LedgerEntry> entries, std::optional<double> reach_mw);
 
 /// Every round passes here. Returns nothing if no further feeder should open.

@@ -26,9 +26,6 @@ constexpr double modelled_drift_share = 2e-4;
 /// A phase jump has left the phasor filter after this many samples.
 constexpr int jump_count = 3;
 
-/// Unread breakers open over about this many samples.
-constexpr int unread_spread_count = count_samples(500ms);
-
 /// No step is larger than the grid.
 constexpr double unbounded_jump_mw = 1e3;
 
@@ -46,9 +43,19 @@ constexpr double source_change_share = 0.1;
 
 }  // namespace
 
-void BalanceFitter::set_unread_load(SampleIndex index, double unread_mw) {
-  if (unread_mw > 0 && (unread_mw_.empty() || unread_mw_.back().first < index)) {
-    unread_mw_.emplace_back(index, unread_mw);
+void BalanceFitter::set_unread_load(SampleIndex index, const UnreadLoad& load) {
+  if (unread_drifts_mw_.empty() || unread_drifts_mw_.back().first < index) {
+    unread_drifts_mw_.emplace_back(index, load.drift_mw);
+  }
+  double total_mw = 0;
+  for (const auto& [bus, mw] : load.bus_mw) {
+    total_mw += mw;
+  }
+  if (total_mw > 0) {
+    unread_shares_.clear();
+    for (const auto& [bus, mw] : load.bus_mw) {
+      unread_shares_[bus] = mw / total_mw;
+    }
   }
 }
 
@@ -59,6 +66,12 @@ bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size
   for (std::size_t step_index = first_step; step_index < steps.size(); ++step_index) {
     const PowerStep& step = steps[step_index];
     const double mw = std::clamp(step.size.mean_mw, -max_mw, max_mw);
+    if (step.kind == PowerStep::Kind::unread && mw < -ShedSchedule::min_loss_mw) {
+      for (const auto& [bus, share] : unread_shares_) {
+        sources.push_back({static_cast<Eigen::Index>(bus), -share * mw, step.first_index,
+                           std::numeric_limits<SampleIndex>::max()});
+      }
+    }
     if (!step.likely_bus || (step.zone.empty() && !(mw > 0 && mw <= step.supply_mw)) ||
         step.has_trip || step.kind == PowerStep::Kind::fault ||
         std::abs(mw) < ShedSchedule::min_loss_mw) {
@@ -188,12 +201,12 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
       equations[index - first] = equation;
     }
   }
-  std::erase_if(unread_mw_,
+  std::erase_if(unread_drifts_mw_,
                 [&](const auto& entry) { return entry.first < first - baseline_count; });
-  for (const auto& [index, mw] : unread_mw_) {
+  for (const auto& [index, mw] : unread_drifts_mw_) {
     if (index >= first && index <= newest) {
       double& drift_mw = equations[index - first].drift_mw;
-      drift_mw = std::hypot(drift_mw, mw / std::sqrt(unread_spread_count));
+      drift_mw = std::hypot(drift_mw, mw);
     }
   }
   std::vector<LevelJump> jumps;
@@ -203,9 +216,11 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
          index <= std::min(step.last_index, newest); ++index) {
       equations[index - first].is_valid = false;
     }
+    const bool is_gradual = step.kind == PowerStep::Kind::unread;
+    const bool has_jump = step.last_index > step.before_index;
     jumps.push_back({static_cast<int>(step.before_index + 1 - first),
-                     step.has_trip ? explained_jump_mw : unbounded_jump_mw,
-                     step.kind == PowerStep::Kind::unread});
+                     step.has_trip ? explained_jump_mw : (has_jump ? unbounded_jump_mw : 0),
+                     is_gradual});
   }
   Result result{fit_levels(equations, jumps), first_step};
   // Another loss may have come with a trip, or hidden in its swing.

@@ -1,10 +1,19 @@
 #pragma once
 
+#include <map>
+
 #include "concentrator/estimation/bus_residuals.hpp"
 #include "concentrator/estimation/power_step.hpp"
 #include "concentrator/estimation/step_filter.hpp"
 
 namespace zomara {
+
+/// What openings may change at one sample, with no relay measuring it.
+struct UnreadLoad {
+  double drift_mw = 0;  ///< The standard deviation of that change.
+  /// By bus: the load that may open with no relay reading its breaker.
+  std::map<std::size_t, double> bus_mw;
+};
 
 /// Fits the sizes of steps to the recorded balance: units, less feeders, less line losses.
 class BalanceFitter {
@@ -15,8 +24,7 @@ class BalanceFitter {
     std::size_t first_step = 0;
   };
 
-  /// Up to `unread_mw` may open at the newest sample with no relay reporting it.
-  void set_unread_load(SampleIndex index, double unread_mw);
+  void set_unread_load(SampleIndex index, const UnreadLoad& load);
 
   /// `context.history` is not empty.
   Result fit_steps(const BalanceContext& context, const std::deque<PowerStep>& steps);
@@ -44,7 +52,8 @@ class BalanceFitter {
   double unplaced_mw_ = 0;            ///< Unmetered generation that `sources_` lacks.
   std::size_t step_count_ = 0;        ///< Of those that were not final at the last fit.
   std::uint64_t unit_revision_ = 0;
-  std::deque<std::pair<SampleIndex, double>> unread_mw_;  ///< By sample.
+  std::deque<std::pair<SampleIndex, double>> unread_drifts_mw_;  ///< By sample.
+  std::map<std::size_t, double> unread_shares_;  ///< By bus, of the newest unread breakers.
 };
 
 }  // namespace zomara

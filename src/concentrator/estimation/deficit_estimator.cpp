@@ -11,6 +11,9 @@ constexpr int final_count = count_samples(4s);
 /// Load that has dropped can return after this long.
 constexpr int retention_count = count_samples(50s);
 
+/// A smaller drift, as a share of the resolution, is within that of the level itself.
+constexpr double min_unread_drift_share = 0.02;
+
 /// The flows are read over this many samples after a jump. Later, swings dominate them.
 constexpr int location_count = 6;
 
@@ -152,18 +155,24 @@ bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw)
          min_fall_share * mw * elapsed_s;
 }
 
-void DeficitEstimator::set_unread_load(double mw) {
-  const bool is_settled = !steps_.empty() && steps_.back().last_index + 2 < get_newest_index();
-  if (mw > 0 && !may_open_unread_ && (steps_.empty() || is_settled)) {
-    begin_step(Kind::unread, get_newest_index() + 1);
+void DeficitEstimator::set_unread_load(const UnreadLoad& load) {
+  if (load.drift_mw < min_unread_drift_share * get_resolution_mw()) {
+    may_open_unread_ = false;
+    return;
+  }
+  const SampleIndex newest = get_newest_index();
+  if (steps_.empty() || steps_.back().kind != Kind::unread || steps_.back().is_final) {
+    // A round's first openings follow its step closely. A further step is classified first.
+    if (!steps_.empty() &&
+        newest - steps_.back().last_index < (may_open_unread_ ? location_count : 3)) {
+      return;
+    }
+    begin_step(Kind::unread, newest + 1);
     steps_.back().last_index = steps_.back().before_index;
     fit_steps();
-    may_open_unread_ = true;
   }
-  may_open_unread_ &= mw > 0;
-  if (may_open_unread_) {
-    fitter_.set_unread_load(get_newest_index() + 1, mw);
-  }
+  may_open_unread_ = true;
+  fitter_.set_unread_load(newest + 1, load);
 }
 
 void DeficitEstimator::add_frame(GridFrame frame) {
@@ -176,7 +185,9 @@ void DeficitEstimator::add_frame(GridFrame frame) {
     claims_.clear();
   }
   const SampleIndex missing_count = history.empty() ? 0 : newest - history.back().index - 1;
-  const bool is_reread = std::abs(frame.reread_mw) > 0;
+  std::ranges::copy(frame.rereads, std::back_inserter(rereads_));
+  std::erase_if(rereads_,
+                [&](const Reread& reread) { return newest - reread.index > retention_count; });
   const bool is_upset = is_in_fault() || (!steps_.empty() && steps_.back().kind == Kind::cleared &&
                                           newest <= steps_.back().last_index + 1);
   if (!recorder_.add_frame(std::move(frame), is_upset)) {
@@ -204,8 +215,6 @@ void DeficitEstimator::add_frame(GridFrame frame) {
       begin_step(Kind::gap, newest - missing_count);
     }
     steps_.back().last_index = newest + schedule_.jump_count - 1;
-  } else if (is_reread && is_settled) {
-    begin_step(Kind::unread, newest);
   }
   replay_fault();
   fit_steps();

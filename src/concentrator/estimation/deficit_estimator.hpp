@@ -21,9 +21,10 @@ class DeficitEstimator {
   void add_frame(GridFrame frame);
   bool has_samples() const { return !recorder_.get_history().empty(); }
 
-  /// Up to `mw` may now open in substations that are not heard.
-  void set_unread_load(double mw);
+  /// `load` applies to the next sample.
+  void set_unread_load(const UnreadLoad& load);
 
+  const std::deque<Reread>& get_rereads() const { return rereads_; }
   const std::deque<PowerStep>& get_steps() const { return steps_; }
   const std::deque<TrippedUnit>& get_trips() const { return trips_; }
 
@@ -103,6 +104,7 @@ class DeficitEstimator {
   BalanceFitter::Result result_;
   std::deque<PowerStep> steps_;
   std::deque<TrippedUnit> trips_;
+  std::deque<Reread> rereads_;
   std::vector<TripClaim> claims_;
   Eigen::VectorXcd fault_pattern_;  ///< By bus: how the newest fault's onset changed the phasor.
   SampleIndex clearing_index_ = 0;  ///< When its clearing was noticed.

@@ -15,7 +15,7 @@ struct PowerStep {
     fault,      ///< A fault is in progress, so it has no size.
     cleared,    ///< The net change from before a fault until after its clearing.
     gap,        ///< The net change across missing samples.
-    unread      ///< Breakers that nobody reads may have opened, or have been read again.
+    unread  ///< It has no jump, and sums what openings that nobody has measured change after it.
   };
 
   Kind kind = Kind::unlocated;

@@ -10,6 +10,9 @@ namespace {
 /// This many reporters outvote one bad sensor.
 constexpr int robust_reporter_count = 3;
 
+/// An opening that shows after no more missed frames than this is still inside its own jump.
+constexpr int max_missed_count = 3;
+
 /// The measured latency falls by this much with each frame, unless a reading confirms it.
 constexpr Duration latency_decay = 200us;
 constexpr int latency_decay_count = count_samples(1s);
@@ -17,6 +20,10 @@ constexpr int latency_decay_count = count_samples(1s);
 /// A frame waits at most this much longer than the mean reading takes, so that one slow link does
 /// not delay every round.
 constexpr Duration max_extra_latency = 60ms;
+
+/// What a relay that is heard again reveals is no change of the grid. Frames take it in with this
+/// time constant, which the balance follows as its usual drift.
+constexpr int offset_fade_count = count_samples(60s);
 
 int count_reporters(const std::array<wire::SubstationReading, 2>& parts) {
   return std::popcount(parts[0].reporters() | parts[1].reporters());
@@ -153,21 +160,32 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
     const SubstationState previous = state;
     for (const wire::SubstationReading& reading : slot.substations[index]) {
       if (reading.reporters() != 0) {
-        state = {reading.open_breakers(), slot.index};
+        state.open_breakers = reading.open_breakers();
+        state.index = slot.index;
         frame.is_heard[to_index(substation.bus)] = true;
         sums[to_index(substation.bus)].add_medians(reading);
         sums[to_index(substation.bus)].add_loads(reading, substation.feeders, ledger);
       }
     }
-    const bool was_unheard = taken_index_ - previous.index > robust_reporter_count;
+    const bool was_unheard = taken_index_ != 0 && taken_index_ - previous.index > max_missed_count;
+    Reread reread{previous.index, slot.index};
     for (std::size_t breaker = 0; breaker < substation.feeders.size(); ++breaker) {
       const float load_mw = ledger.get_load_mw(substation.feeders[breaker]);
       const bool is_open = has_breaker(state.open_breakers, breaker);
       frame.tabled_mw[to_index(substation.bus)] += is_open ? 0 : load_mw;
       if (was_unheard && is_open != has_breaker(previous.open_breakers, breaker)) {
-        frame.reread_mw += is_open ? load_mw : -load_mw;
+        reread.mw += is_open ? load_mw : -load_mw;
       }
     }
+    if (reread.mw != 0) {
+      frame.rereads.push_back(reread);
+    }
+    if (slot.index - ledger.get_last_opening_index() > ShedSchedule::incident_count) {
+      state.offset_mw -= state.offset_mw / offset_fade_count;
+    }
+    state.correction_mw = ledger.get_correction_mw(to_id<SubstationId>(index));
+    state.offset_mw += reread.mw + state.correction_mw - previous.correction_mw;
+    frame.tabled_mw[to_index(substation.bus)] += static_cast<float>(state.offset_mw);
   }
   for (const BusSums& bus : sums) {
     frame.buses.deviations_hz.push_back(bus.weight > 0 ? bus.deviation_hz / bus.weight : NAN);

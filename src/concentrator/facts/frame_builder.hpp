@@ -10,6 +10,13 @@
 
 namespace zomara {
 
+/// Breakers that moved while their substation was unheard, and that have just been read.
+struct Reread {
+  SampleIndex gap_index = 0;  ///< The last sample before the substation fell silent.
+  SampleIndex index = 0;
+  double mw = 0;  ///< Positive for openings.
+};
+
 struct MeterSample {
   float mw = NAN;  ///< NaN if the unit has no reading.
   float mvar = 0;
@@ -23,8 +30,8 @@ struct GridFrame {
   std::vector<float> load_ratios;   ///< By bus: measured over tabled load, or NaN.
   std::vector<bool> is_heard;       ///< By bus: it has reports, even if none is usable.
   std::vector<MeterSample> meters;  ///< By unit.
-  /// Load whose breakers moved while their substation was unheard, and that this frame first shows.
-  float reread_mw = 0;
+  /// The grid has carried these changes since they happened, so `tabled_mw` takes them in slowly.
+  std::vector<Reread> rereads;
 };
 
 /// Joins the readings of substations and meters into one frame for each sample.
@@ -63,6 +70,8 @@ class FrameBuilder {
   struct SubstationState {
     std::uint64_t open_breakers = 0;
     SampleIndex index = to_sample_index(distant_past);  ///< Of the newest frame that had a reading.
+    double offset_mw = 0;      ///< The part of its rereads and corrections that frames still omit.
+    double correction_mw = 0;  ///< The ledger's, at the newest frame.
   };
 
   Slot* find_slot(GridTime now, SampleIndex index);

@@ -75,10 +75,16 @@ void ReportMerger::add_report(const Report& report, bool has_sensor_alarm, float
   const std::uint64_t own_breaker = std::uint64_t{1} << feeder.breaker_index;
   masks.set_reporters(masks.reporters() | own_breaker);
   masks.set_open_breakers(masks.open_breakers() | status.open_breakers);
-  masks.set_operable_breakers(masks.operable_breakers() | status.operable_breakers);
-  masks.set_commanded_breakers(masks.commanded_breakers() | status.commanded_breakers);
-  if (status.is_connected) {
-    masks.set_connected_breakers(masks.connected_breakers() | status.operable_breakers);
+  // With no backup trip a report has no masks, and only its readiness describes its breaker.
+  const bool is_connected = status.is_connected || status.readiness == Readiness::connected;
+  const bool is_ready =
+      status.readiness == Readiness::ready || status.readiness == Readiness::connected;
+  const std::uint64_t operable_breakers = status.operable_breakers | (is_ready ? own_breaker : 0);
+  masks.set_operable_breakers(masks.operable_breakers() | operable_breakers);
+  masks.set_commanded_breakers(masks.commanded_breakers() | status.commanded_breakers |
+                               (status.readiness == Readiness::opening ? own_breaker : 0));
+  if (is_connected) {
+    masks.set_connected_breakers(masks.connected_breakers() | operable_breakers);
   }
   if (status.readiness == Readiness::switched) {
     masks.set_switched_breakers(masks.switched_breakers() | own_breaker);

@@ -23,6 +23,10 @@ constexpr Duration missed_round_time = ShedSchedule::incident_count * sample_per
 /// change of this share.
 constexpr double unheard_drift_per_s = 0.02;
 constexpr double max_unheard_error_share = 0.08;
+constexpr double max_unheard_change_share = 0.3;
+
+/// An incident of several losses has ended long before this.
+constexpr int reclosed_retention_count = count_samples(60s);
 
 }  // namespace
 
@@ -51,30 +55,68 @@ void ShedLedger::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) 
     if (!record.slice || header.planned_ns() > record.slice->header().planned_ns()) {
       record.slice = slice;
       record.row = &row;
-      record.load_mw = record.opening_index || row.load_mw() == 0 ? record.load_mw : row.load_mw();
+      const bool is_outdated =
+          to_grid_time(header.planned_ns()) < record.correction_time + late_relay_timeout / 2;
+      if (!record.opening_index && row.load_mw() != 0 && !is_outdated) {
+        record.load_mw = row.load_mw();
+      }
       record.measured_mw = row.state() == wire::FEEDER_ARMED ? record.load_mw : record.measured_mw;
     }
   }
 }
 
-/// The breaker has moved after `previous_index`, and not after `index`.
-void ShedLedger::set_position(FeederRecord& record, bool is_open, SampleIndex previous_index,
-                              SampleIndex index) {
-  if (!is_open) {
-    record.opening_index.reset();
-    record.round_expiry = record.command_time = distant_past;
-    return;
-  }
-  // An opening in a long gap belongs to the newest shed of that gap, if there was one.
+/// The breaker has opened after `previous_index`, and not after `index`.
+void ShedLedger::record_opening(FeederRecord& record, SampleIndex previous_index,
+                                SampleIndex index) {
+  // An opening in a long gap belongs to the first shed of that gap that passed its rank, or else to
+  // the newest.
+  const SampleIndex shed_index = record.passed_index.value_or(last_opening_index_);
   record.opening_index =
-      index - previous_index > ShedSchedule::max_fault_count && last_opening_index_ > previous_index
-          ? std::min(index, last_opening_index_)
+      index - previous_index > ShedSchedule::max_fault_count && shed_index > previous_index
+          ? std::min(index, shed_index)
           : index;
   record.is_manual = record.switch_time >= to_sample_time(previous_index) - report_timeout_;
+  record.has_opened_alone = record.round_expiry + opening_time_ < to_sample_time(previous_index);
   if (to_sample_time(previous_index) <= distant_past) {
     record.opening_index = previous_index;
   } else if (!record.is_manual) {
     last_opening_index_ = std::max(last_opening_index_, *record.opening_index);
+  }
+}
+
+void ShedLedger::record_closing(FeederId feeder) {
+  FeederRecord& record = feeders_[to_index(feeder)];
+  if (const SampleIndex index = std::exchange(record.opening_index, std::nullopt).value_or(0);
+      !record.is_manual) {
+    reclosed_openings_.push_back({feeder, index, record.load_mw});
+  }
+  std::erase_if(reclosed_openings_, [this](const ReclosedOpening& opening) {
+    return last_opening_index_ - opening.index > reclosed_retention_count;
+  });
+  record.round_expiry = record.command_time = distant_past;
+}
+
+/// A relay that is heard again corrects the estimate of its load, before any table does.
+void ShedLedger::record_loads(GridTime now, const wire::SubstationReading& reading) {
+  const std::vector<FeederId>& feeders = grid_->substations[reading.substation()].feeders;
+  int value_index = 0;
+  for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
+    if (!has_breaker(reading.reporters(), breaker) || value_index == reading.loads_mw_size()) {
+      continue;
+    }
+    const float load_mw = reading.loads_mw(value_index++) / reading.voltage_pu();
+    FeederRecord& record = feeders_[to_index(feeders[breaker])];
+    if (record.opening_index || has_breaker(reading.open_breakers(), breaker)) {
+      continue;
+    }
+    const GridTime loaded_time = std::exchange(record.loaded_time, now);
+    if (loaded_time > distant_past && now - loaded_time > late_relay_timeout &&
+        std::isfinite(load_mw) &&
+        std::abs(load_mw - record.load_mw) > max_unheard_error_share * std::abs(record.load_mw)) {
+      substations_[reading.substation()].correction_mw += record.load_mw - load_mw;
+      record.load_mw = record.measured_mw = load_mw;
+      record.correction_time = now;
+    }
   }
 }
 
@@ -85,7 +127,9 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
     return;
   }
   const GridTime previous_time = substation.read_time;
-  substation = {std::max(previous_time, time), now};
+  substation.read_time = std::max(previous_time, time);
+  substation.arrival_time = now;
+  record_loads(now, reading);
   // Until summaries have had time to arrive, a relay that has none may still follow a round.
   const std::uint64_t followers = summary_start_ && time > *summary_start_ + connection_time_
                                       ? reading.connected_breakers()
@@ -98,12 +142,17 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
     };
     update_time(record.report_time, reading.reporters(), now);
     update_time(record.operable_time, followers, now);
+    if (time - record.command_time > 2 * opening_time_) {
+      update_time(record.command_arrival, reading.commanded_breakers(), now);
+    }
     update_time(record.command_time, reading.commanded_breakers(), time);
     update_time(record.switch_time, reading.switched_breakers(), time);
     if (const bool is_open = has_breaker(reading.open_breakers(), breaker);
         time > previous_time && is_open != record.opening_index.has_value()) {
-      set_position(record, is_open, to_sample_index(previous_time), reading.sample_index());
+      is_open ? record_opening(record, to_sample_index(previous_time), reading.sample_index())
+              : record_closing(feeders[breaker]);
     }
+    record.passed_index.reset();
     record.is_manual |= record.opening_index && has_breaker(reading.switched_breakers(), breaker);
   }
 }
@@ -116,15 +165,18 @@ void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary) {
   for (std::uint32_t index = 0; index < feeders_.size(); ++index) {
     FeederRecord& record = feeders_[index];
     const std::uint32_t rank = find_rank(record, round.order_id());
-    if (rank == 0 || rank > round.rank() || record.opening_index ||
-        std::ranges::binary_search(excluded, index)) {
+    if (rank == 0 || rank > round.rank() || record.opening_index) {
       continue;
     }
+    record.passed_index = record.passed_index.value_or(to_sample_index(now));
     const FeederState state = classify_closed_feeder(
         now, record, substations_[to_index(grid_->feeders[index].substation)]);
-    if (state != FeederState::stuck) {
+    if (state != FeederState::stuck && !std::ranges::binary_search(excluded, index)) {
+      const GridTime expiry = to_grid_time(round.expiry_ns());
+      const bool is_in_round = state == FeederState::opening || state == FeederState::pending;
       record.was_late = state != FeederState::available && state != FeederState::opening;
-      record.round_expiry = std::max(record.round_expiry, to_grid_time(round.expiry_ns()));
+      record.first_expiry = is_in_round ? record.first_expiry : expiry;
+      record.round_expiry = std::max(record.round_expiry, expiry);
     }
   }
 }
@@ -150,11 +202,13 @@ FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord&
   const bool is_read = now - substation.arrival_time <= report_timeout_;
   // A relay reports a command until it is overdue, so one that has stopped has failed.
   const bool is_commanded = now - record.command_time < missed_round_time;
-  const GridTime deadline = is_commanded
-                                ? std::min(record.command_time + opening_time_,
-                                           std::max(record.command_time + report_timeout_ / 2,
-                                                    record.round_expiry + opening_time_))
-                                : record.round_expiry + opening_time_;
+  // A relay with a backlog reports a command with a sample that precedes it.
+  const GridTime deadline =
+      is_commanded ? std::max(record.command_arrival + opening_time_,
+                              std::min(record.command_time + opening_time_,
+                                       std::max(record.command_time + report_timeout_ / 2,
+                                                record.round_expiry + opening_time_)))
+                   : record.round_expiry + opening_time_;
   if (substation.read_time < deadline && (is_read || now < deadline + report_timeout_)) {
     const bool is_heard = now - std::max(record.operable_time, record.command_time) <
                           report_timeout_ + (now - substation.read_time);
@@ -176,42 +230,66 @@ FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord&
              : FeederState::silent;
 }
 
+LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank) const {
+  const FeederRecord& record = feeders_[to_index(feeder)];
+  const SubstationRecord& substation = substations_[to_index((*grid_)[feeder].substation)];
+  LedgerEntry entry{.feeder = feeder,
+                    .bus = (*grid_)[feeder].bus,
+                    .rank = rank,
+                    .load_mw = record.load_mw,
+                    .is_reporting = now - record.report_time <= report_timeout_};
+  const GridTime loaded_time = record.opening_index ? to_sample_time(*record.opening_index) : now;
+  if (const double unheard_s = to_seconds(loaded_time - record.loaded_time - late_relay_timeout);
+      unheard_s > 0) {
+    const double share = std::min(unheard_drift_per_s * unheard_s, max_unheard_change_share);
+    entry.change_mw = static_cast<float>(share * std::abs(record.load_mw));
+    if (now - loaded_time <= ShedSchedule::max_fault_count * sample_period) {
+      entry.error_mw = std::max(
+          {0.0F, static_cast<float>(std::min(share, max_unheard_error_share) * record.load_mw),
+           record.measured_mw - record.load_mw});
+    }
+  }
+  const bool is_outside_rounds = now - record.round_expiry > late_relay_timeout;
+  const GridTime action_time =
+      std::max(record.command_time, record.opening_index ? loaded_time : distant_past);
+  entry.is_recent_opening = is_outside_rounds && now - action_time < report_timeout_;
+  if (record.opening_index) {
+    entry.state = FeederState::open;
+    entry.is_moving = substation.read_time - loaded_time < report_timeout_ / 2;
+    entry.has_acted_alone = record.has_opened_alone;
+    return entry;
+  }
+  entry.state = classify_closed_feeder(now, record, substation);
+  entry.is_unread = now - substation.arrival_time > report_timeout_;
+  entry.is_moving = entry.state == FeederState::opening || entry.state == FeederState::pending;
+  entry.has_acted_alone = entry.is_recent_opening;
+  entry.was_in_round =
+      std::max(record.round_expiry, record.command_time) + opening_time_ > substation.read_time;
+  entry.is_overdue =
+      entry.is_moving &&
+      (now - record.command_time < missed_round_time
+           ? substation.read_time >= record.command_arrival + opening_time_
+           : now > record.first_expiry && now - record.operable_time > report_timeout_);
+  return entry;
+}
+
 std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t order_id,
                                                   SampleIndex first_index) const {
   std::vector<LedgerEntry> entries;
+  for (const ReclosedOpening& opening : reclosed_openings_) {
+    if (opening.index >= first_index) {
+      entries.push_back(
+          {.feeder = opening.feeder, .state = FeederState::open, .load_mw = opening.load_mw});
+    }
+  }
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     const FeederRecord& record = feeders_[index];
-    const SubstationRecord& substation = substations_[to_index(grid_->feeders[index].substation)];
     const bool is_switched =
         record.opening_index ? record.is_manual : now - record.switch_time <= report_timeout_;
     const std::uint32_t rank = find_rank(record, order_id);
-    if (is_switched || (record.opening_index ? *record.opening_index < first_index : rank == 0)) {
-      continue;
+    if (!is_switched && (record.opening_index ? *record.opening_index >= first_index : rank != 0)) {
+      entries.push_back(describe_feeder(now, to_id<FeederId>(index), rank));
     }
-    const GridTime loaded_time = record.opening_index ? to_sample_time(*record.opening_index) : now;
-    const double unheard_s = to_seconds(loaded_time - record.report_time - late_relay_timeout);
-    const double error_mw =
-        unheard_s <= 0 || now - loaded_time > ShedSchedule::max_fault_count * sample_period
-            ? 0
-            : std::max<double>(record.load_mw * std::min(unheard_drift_per_s * unheard_s,
-                                                         max_unheard_error_share),
-                               record.measured_mw - record.load_mw);
-    entries.push_back(
-        {.feeder = to_id<FeederId>(index),
-         .rank = rank,
-         .state = record.opening_index ? FeederState::open
-                                       : classify_closed_feeder(now, record, substation),
-         .load_mw = record.load_mw,
-         .error_mw = static_cast<float>(std::max(error_mw, 0.0)),
-         .is_unread = !record.opening_index && now - substation.arrival_time > report_timeout_,
-         .was_in_round =
-             substation
-                 .read_time<std::max(record.round_expiry, record.command_time) + opening_time_,
-                            .is_recent_opening = now - record.round_expiry>
-                     late_relay_timeout &&
-             now - std::max(record.command_time,
-                            record.opening_index ? loaded_time : distant_past) <
-                 report_timeout_});
   }
   std::ranges::stable_sort(entries, {}, &LedgerEntry::rank);
   return entries;

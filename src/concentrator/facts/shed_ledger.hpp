@@ -23,13 +23,20 @@ enum class FeederState : std::uint8_t {
 
 struct LedgerEntry {
   FeederId feeder{};
+  BusId bus{};
   std::uint32_t rank = 0;
   FeederState state = FeederState::available;
   float load_mw = 0;
-  float error_mw = 0;         ///< How much more it may carry, because its load is not reported.
+  /// How far its load may have moved, either way, since its relay last reported it.
+  float change_mw = 0;
+  float error_mw = 0;         ///< How much more it may carry, until the balance has shown that.
   bool is_unread = false;     ///< No relay that is heard reads its breaker.
   bool was_in_round = false;  ///< A round has counted it since its breaker was last read.
-  bool is_recent_opening = false;  ///< Its relay has just opened it, with no round.
+  bool is_overdue = false;    ///< It should have answered a round by now, so no other may cover it.
+  bool is_reporting = false;  ///< Its own relay is heard.
+  bool is_moving = false;     ///< It is opening, or its opening is still in the phasor filter.
+  bool has_acted_alone = false;    ///< Its relay has commanded it with no round.
+  bool is_recent_opening = false;  ///< That has just happened.
 };
 
 /// The state of every feeder of the grid, from readings and rounds that arrive in any order.
@@ -50,12 +57,19 @@ class ShedLedger {
   /// Whether every feeder that the leader knows has a row.
   bool has_all_rows() const { return row_count_ > 0 && row_count_ >= tabled_feeder_count_; }
 
-  /// The armed feeders of an order, and those that have opened since `first_index`, by rank.
+  /// The armed feeders of an order, and the automatic openings since `first_index`, by rank. An
+  /// opening that has been reclosed still counts, as an entry of its own with rank 0.
   std::vector<LedgerEntry> list_entries(GridTime now, std::uint64_t order_id,
                                         SampleIndex first_index) const;
 
   /// The last tabled load while the feeder was closed.
   float get_load_mw(FeederId feeder) const { return feeders_[to_index(feeder)].load_mw; }
+
+  /// By how much, in all, relays that were heard again have lowered the loads of a substation.
+  double get_correction_mw(SubstationId id) const {
+    return substations_[to_index(id)].correction_mw;
+  }
+
   SampleIndex get_last_opening_index() const { return last_opening_index_; }
 
  private:
@@ -65,25 +79,42 @@ class ShedLedger {
     float load_mw = 0;
     float measured_mw = 0;                     ///< The last tabled load that was no estimate.
     GridTime report_time = distant_past;       ///< The arrival of its own relay's newest report.
+    GridTime loaded_time = distant_past;       ///< The same while its breaker was closed.
+    GridTime correction_time = distant_past;   ///< When a report last replaced `load_mw`.
     GridTime operable_time = distant_past;     ///< The arrival of the newest reading as a follower.
     GridTime command_time = distant_past;      ///< The newest sample that showed it as commanded.
     GridTime switch_time = distant_past;       ///< The same for an operator's order.
+    GridTime command_arrival = distant_past;   ///< Of the first reading that showed that command.
+    GridTime first_expiry = distant_past;      ///< Of the first of its consecutive rounds.
     GridTime round_expiry = distant_past;      ///< Of the newest round that counted it.
     bool was_late = false;                     ///< At that round.
     std::optional<SampleIndex> opening_index;  ///< While it is open.
     bool is_manual = false;                    ///< An operator caused that opening.
+    bool has_opened_alone = false;             ///< No round caused it.
+    /// When a round first passed its rank since its breaker was last read.
+    std::optional<SampleIndex> passed_index;
+  };
+
+  /// An automatic opening whose breaker has been closed again.
+  struct ReclosedOpening {
+    FeederId feeder{};
+    SampleIndex index = 0;
+    float load_mw = 0;
   };
 
   struct SubstationRecord {
     GridTime read_time = distant_past;  ///< The newest sample.
     GridTime arrival_time = distant_past;
+    double correction_mw = 0;
   };
 
   std::uint32_t find_rank(const FeederRecord& record, std::uint64_t order_id) const;
   FeederState classify_closed_feeder(GridTime now, const FeederRecord& record,
                                      const SubstationRecord& substation) const;
-  void set_position(FeederRecord& record, bool is_open, SampleIndex previous_index,
-                    SampleIndex index);
+  LedgerEntry describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank) const;
+  void record_opening(FeederRecord& record, SampleIndex previous_index, SampleIndex index);
+  void record_closing(FeederId feeder);
+  void record_loads(GridTime now, const wire::SubstationReading& reading);
 
   const Grid* grid_;
   Duration opening_time_;  ///< From a command until a sample shows the opening.
@@ -91,6 +122,7 @@ class ShedLedger {
   Duration connection_time_;  ///< From a first summary until every sample shows its receipt.
   std::vector<FeederRecord> feeders_;
   std::vector<SubstationRecord> substations_;
+  std::vector<ReclosedOpening> reclosed_openings_;
   std::size_t row_count_ = 0;
   std::size_t tabled_feeder_count_ = 0;
   std::optional<GridTime> summary_start_;

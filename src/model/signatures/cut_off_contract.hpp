@@ -14,6 +14,12 @@ struct CutOffContract {
   static constexpr int clear_count = incident_response_length;
   static constexpr int held_count = count_samples(1720ms);
 
+  /// If the fleet has shed under `prompt_share` of a clear loss, some relays have commanded theirs
+  /// by `prompt_count`. The others may take until their first top-up, at `first_check_count`.
+  static constexpr double prompt_share = 0.5;
+  static constexpr int prompt_count = count_samples(540ms);
+  static constexpr int first_check_count = count_samples(2100ms);
+
   /// The fleet's first openings for a clear loss show by this sample. If none does, the relay opens
   /// within the whole loss. Backup protection has cleared any fault by then, too.
   static constexpr int overdue_count = count_samples(400ms);

@@ -1,0 +1,59 @@
+#include "concentrator/decision/silent_reservation.hpp"
+
+#include "concentrator/decision/rank_selection.hpp"
+#include "model/signatures/cut_off_contract.hpp"
+
+namespace zomara {
+namespace {
+
+using Contract = CutOffContract;
+
+/// A surplus beyond this many standard deviations shows that unread breakers have opened.
+constexpr double opened_sigmas = 2;
+
+/// What the ledger shows of the relays that follow no round.
+struct SilentBlock {
+  double opened_mw = 0;     ///< What they have opened by themselves.
+  double reserved_mw = 0;   ///< Silent and closed, within the reach.
+  double unread_mw = 0;     ///< The part of that whose breakers nobody reads.
+  bool is_running = false;  ///< One of those relays reports, or one has opened by itself.
+};
+
+SilentBlock describe_block(std::span<const LedgerEntry> entries, double reach_mw) {
+  SilentBlock block;
+  visit_cut(entries, reach_mw, [&](const LedgerEntry& entry, bool is_reserved) {
+    block.opened_mw += entry.has_acted_alone ? entry.load_mw : 0;
+    block.reserved_mw += is_reserved ? entry.load_mw : 0;
+    block.unread_mw += is_reserved && entry.is_unread ? entry.load_mw : 0;
+    block.is_running |= entry.has_acted_alone || (is_reserved && entry.is_reporting);
+  });
+  return block;
+}
+
+}  // namespace
+
+SilentReservation reserve_silent_load(const DeficitEstimator& estimator,
+                                      const IncidentDeficit& incident,
+                                      std::span<const LedgerEntry> entries,
+                                      const ShedSchedule& schedule) {
+  const double standalone_mw = schedule.get_standalone_mw(estimator.get_header().load_mw());
+  const double reach_mw =
+      incident.released_mw < standalone_mw / 2 ? 0 : Contract::reach_share * incident.released_mw;
+  const SilentBlock block = describe_block(entries, reach_mw);
+  const double opened_mw = incident.read_net.mean_mw - incident.net.mean_mw;
+  const bool is_running = block.is_running || opened_mw > opened_sigmas * incident.net.sigma_mw;
+  const bool is_large =
+      block.reserved_mw + block.opened_mw > (1 - Contract::prompt_share) * incident.released_mw;
+  int deadline_count = incident.is_clear ? Contract::clear_count : Contract::held_count;
+  if (is_large && is_running) {
+    deadline_count = Contract::first_check_count;
+  } else if (is_large && incident.is_clear && block.unread_mw < block.reserved_mw / 2) {
+    // Relays on different buses decide independently, and those of one substation do not.
+    deadline_count = Contract::prompt_count;
+  }
+  const bool has_expired = estimator.get_newest_index() - incident.last_index >
+                           deadline_count + schedule.get_settling_count();
+  return {has_expired ? std::nullopt : std::optional(reach_mw), is_large && is_running};
+}
+
+}  // namespace zomara
