@@ -33,19 +33,23 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
     }
     const double possible_mw =
         progress.possible_mw + (is_available ? entry.load_mw : std::max(entry.load_mw, 0.0F));
-    const bool is_needed = progress.expected_mw + entry.load_mw / 2 < request.target_mw &&
-                           possible_mw <= request.limit_mw;
+    // A feeder that has begun to export opens only on the way to one that does not.
+    const bool is_needed =
+        progress.expected_mw + std::max(entry.load_mw, 0.0F) / 2 < request.target_mw &&
+        possible_mw <= request.limit_mw;
     if (!is_needed && !(entry.rank < opened_rank && possible_mw <= request.order_limit_mw)) {
       break;
     }
     progress.possible_mw = possible_mw;
     progress.expected_mw += is_available ? entry.load_mw : 0;
-    selection.rank = entry.rank;
+    if (entry.load_mw > 0 || entry.rank < opened_rank) {
+      selection.rank = entry.rank;
+      selection.expected_mw = progress.expected_mw;
+    }
   }
   if (selection.rank == 0) {
     return std::nullopt;
   }
-  selection.expected_mw = progress.expected_mw;
   for (const LedgerEntry& entry : entries) {
     if (entry.rank <= selection.rank &&
         (entry.state == FeederState::silent || entry.state == FeederState::stuck ||
