@@ -112,6 +112,10 @@ bool IncidentAccount::may_release(const DeficitEstimator& estimator, const Entry
                                   double held_mw) const {
   const PowerStep& step = *entry.step;
   const SampleIndex age = estimator.get_newest_index() - step.first_index;
+  // What a doubtful trip leaves may be a part of one fault.
+  if (step.has_trip && !step.has_certain_trip && age <= ShedSchedule::max_fault_count) {
+    return false;
+  }
   // More than the unmetered sources gave is a resistive fault, or load.
   if (entry.mw > step.supply_mw + step.size.sigma_mw) {
     return step.may_be_trip && age > ShedSchedule::max_fault_count &&

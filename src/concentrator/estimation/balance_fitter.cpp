@@ -26,9 +26,6 @@ constexpr double modelled_drift_share = 2e-4;
 /// A phase jump has left the phasor filter after this many samples.
 constexpr int jump_count = 3;
 
-/// No step is larger than the grid.
-constexpr double unbounded_jump_mw = 1e3;
-
 /// What remains of a step that a trip explains: the errors of its telemetry.
 constexpr double explained_jump_mw = 2;
 
@@ -219,7 +216,8 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
     const bool is_gradual = step.kind == PowerStep::Kind::unread;
     const bool has_jump = step.last_index > step.before_index;
     jumps.push_back({static_cast<int>(step.before_index + 1 - first),
-                     step.has_trip ? explained_jump_mw : (has_jump ? unbounded_jump_mw : 0),
+                     step.has_trip ? std::hypot(explained_jump_mw, step.trip_sigma_mw)
+                                   : (has_jump ? unbounded_jump_mw : 0),
                      is_gradual});
   }
   Result result{fit_levels(equations, jumps), first_step};
@@ -234,6 +232,9 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
       jumps[index].sigma_mw = unbounded_jump_mw;
       ++remainder_count;
     }
+  }
+  for (const LevelJump& jump : jumps) {
+    result.prior_sigmas_mw.push_back(jump.sigma_mw);
   }
   if (remainder_count > 0) {
     result.fit = fit_levels(equations, jumps);

@@ -15,6 +15,9 @@ struct UnreadLoad {
   std::map<std::size_t, double> bus_mw;
 };
 
+/// The prior of a step's size. No step is larger than the grid.
+inline constexpr double unbounded_jump_mw = 1e3;
+
 /// Fits the sizes of steps to the recorded balance: units, less feeders, less line losses.
 class BalanceFitter {
  public:
@@ -22,6 +25,7 @@ class BalanceFitter {
   struct Result {
     LevelFit fit;
     std::size_t first_step = 0;
+    std::vector<double> prior_sigmas_mw;  ///< By jump.
   };
 
   void set_unread_load(SampleIndex index, const UnreadLoad& load);

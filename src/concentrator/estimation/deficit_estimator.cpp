@@ -50,11 +50,11 @@ void DeficitEstimator::update_models() {
   if (!model_ || header_.orders_size() == 0) {
     return;
   }
-  const std::vector<UnitStates::State> previous_states = states_.get_states();
+  const UnitStates previous_states = states_;
   states_.apply_header(*model_, header_);
   const std::vector<UnitStates::State>& states = states_.get_states();
   if (!swing_model_ ||
-      !std::ranges::equal(states, previous_states, {}, &UnitStates::State::is_online,
+      !std::ranges::equal(states, previous_states.get_states(), {}, &UnitStates::State::is_online,
                           &UnitStates::State::is_online)) {
     std::vector<bool> is_online;
     std::ranges::transform(states, std::back_inserter(is_online), &UnitStates::State::is_online);
@@ -63,7 +63,7 @@ void DeficitEstimator::update_models() {
   recorder_.apply_telemetry(states_);
   swing_model_.emplace(*model_, states_, options_, header_.load_mw());
   if (!recorder_.get_history().empty()) {
-    apply_unit_status();
+    apply_unit_status(previous_states);
   }
   for (const TrippedUnit& trip : trips_) {
     if (states[trip.unit].is_online &&
@@ -84,6 +84,7 @@ void DeficitEstimator::fit_steps() {
     const auto jump = static_cast<Eigen::Index>(index - result_.first_step);
     if (!step.is_final) {
       step.size = result_.fit.sum_jumps(jump, jump + 1);
+      correct_outputs(step, result_.prior_sigmas_mw[jump]);
       const PowerEstimate& level = result_.fit.earlier_levels[jump];
       step.supply_mw = supply_sigmas * level.sigma_mw -
                        level.mean_mw / (level.mean_mw < 0 ? min_delivered_share : 1);
@@ -224,7 +225,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
         *onset - clearing_index_ <= 2 * schedule_.jump_count) {
       steps_.back().last_index = *onset + schedule_.jump_count - 2;
       replay_fault();
-    } else {
+    } else if (!extend_trip_step(*onset)) {
       begin_step(Kind::unlocated, *onset);
     }
     fit_steps();

@@ -2,6 +2,7 @@
 
 #include "concentrator/estimation/balance_fitter.hpp"
 #include "concentrator/estimation/balance_recorder.hpp"
+#include "concentrator/estimation/zone_fit.hpp"
 
 namespace zomara {
 
@@ -60,6 +61,15 @@ class DeficitEstimator {
     SampleIndex index = 0;
   };
 
+  /// How well one set of tripped units explains a step.
+  struct TripScore {
+    double log_odds = 0;       ///< Up to a constant.
+    double zone_log_odds = 0;  ///< The part that `ZoneFit` gives.
+    double output_mw = 0;
+    std::vector<std::size_t> remainder_zone;  ///< Where the flows show another step, if they do.
+    bool is_explained = false;
+  };
+
   /// How the grid covers an imbalance.
   struct Response {
     double inertial_mw = 0;
@@ -79,18 +89,25 @@ class DeficitEstimator {
   void track_fault(PowerStep& step);
   void replay_fault();
 
-  void add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index, bool is_inferred);
+  PowerEstimate predict_output(const UnitStates& states, std::uint32_t unit,
+                               const BalanceSample& sample) const;
+  void add_trip(const UnitStates& states, std::uint32_t unit, SampleIndex index,
+                SampleIndex before_index, bool is_inferred);
+  void correct_outputs(PowerStep& step, double prior_sigma_mw);
+  bool extend_trip_step(SampleIndex onset);
   bool erase_inferred_trips(SampleIndex index);
   void remove_inferred_trips(SampleIndex index);
   SampleIndex find_trip_index(std::uint32_t unit) const;
   void check_claims();
   bool is_claim_confirmed(const TripClaim& claim) const;
   PowerEstimate sum_recent_steps(SampleIndex index) const;
-  void find_candidates(PowerStep& step, const BusResiduals& residuals) const;
-  double assume_trips(PowerStep& step, unsigned mask);
+  void find_candidates(PowerStep& step, const BusResiduals& residuals);
+  SampleIndex find_flow_end(const PowerStep& step) const;
+  void assume_trips(PowerStep& step, unsigned mask);
+  TripScore score_trips(const PowerStep& step, const ZoneFit& zone_fit) const;
   void infer_trips(PowerStep& step);
   void review_trips();
-  void apply_unit_status();
+  void apply_unit_status(const UnitStates& previous_states);
 
   const Grid* grid_;
   SystemOptions options_;

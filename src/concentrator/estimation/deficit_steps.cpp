@@ -32,6 +32,9 @@ constexpr double model_mvar_error_share = 0.5;
 /// Within its jump, the loss of the whole load would lower the mean voltage by at most this much.
 constexpr double max_dip_pu_per_load = 0.4;
 
+/// Trips explain a deeper dip only if their Mvar is within this share of its usual uncertainty.
+constexpr double dip_mvar_share = 0.2;
+
 /// Falling voltage relieves at most two thirds of a step, and the rotors give the rest.
 constexpr double min_pickup_share = 0.2;
 
@@ -181,7 +184,7 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   step.has_pickup = residuals->pickup_mw > min_pickup_share * step.size.mean_mw;
   find_candidates(step, *residuals);
   infer_trips(step);
-  residuals = step.has_trip ? read_residuals() : residuals;
+  residuals = read_residuals();
   double moved_mw = std::abs(step.size.mean_mw);
   double unknown_mvar = model_mvar_error_share * residuals->modelled_mvar;
   for (const TrippedUnit& trip : trips_) {
@@ -192,14 +195,17 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   }
   Eigen::Index bus = 0;
   const double load_mw = swing_model_->get_load_mw();
+  const double drawn_mvar = residuals->drawn_mva.imag().maxCoeff();
   const bool absorbs_mvar =
-      residuals->drawn_mva.imag().maxCoeff() >
-      max_step_mvar_share * moved_mw + max_load_mvar_share * load_mw + unknown_mvar;
-  // On a small grid, a fault lowers every voltage alike.
+      drawn_mvar > max_step_mvar_share * moved_mw + max_load_mvar_share * load_mw + unknown_mvar;
+  // On a small grid, a fault lowers every voltage alike. So do trips that leave few machines.
   const Trace& means = get_trace().get_means();
-  const bool has_dip = means.get_point(step.before_index).voltage_pu -
-                           means.get_point(step.last_index + 1).voltage_pu >
-                       min_dip_pu + max_dip_pu_per_load * moved_mw / load_mw;
+  const bool explains_dip =
+      step.has_trip && step.is_explained &&
+      drawn_mvar < max_load_mvar_share * load_mw + dip_mvar_share * unknown_mvar;
+  const bool has_dip = !explains_dip && means.get_point(step.before_index).voltage_pu -
+                                                means.get_point(step.last_index + 1).voltage_pu >
+                                            min_dip_pu + max_dip_pu_per_load * moved_mw / load_mw;
   if (step.kind != Kind::cleared && (absorbs_mvar || has_dip || is_phase_jump(step, *residuals))) {
     return begin_fault();
   }

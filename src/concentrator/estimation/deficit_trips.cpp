@@ -1,8 +1,9 @@
-// The part of DeficitEstimator that finds tripped units.
+// The part of DeficitEstimator that sizes trips, and finds those of units with no meter.
 
 #include <map>
 
 #include "concentrator/estimation/deficit_estimator.hpp"
+#include "concentrator/estimation/flow_fit.hpp"
 
 namespace zomara {
 namespace {
@@ -11,19 +12,23 @@ namespace {
 constexpr double output_error_share = 0.006;
 constexpr double swing_error_share = 0.05;
 
-/// The flows must show more than this share of the fall that a meter reports.
-constexpr double min_confirmed_share = 0.45;
+/// The error of a governor's modelled response.
+constexpr double governor_error_share = 0.2;
 
-/// The fall must be this many times the noise of the flows, and this share of the output.
-constexpr double min_fall_sigmas = 5;
-constexpr double min_fall_share = 0.04;
+/// The flows show more than this share of a tripped unit's output.
+constexpr double min_flow_share = 0.55;
 
-// The flows give a tripped unit's output within these ratios.
-constexpr double min_flow_ratio = 0.6;
-constexpr double max_flow_ratio = 1.6;
+/// Load that returns explains a fall of up to this multiple of its drop.
+constexpr double max_return_ratio = 1.6;
 
-/// The errors of the flows at other buses stay under this share of the largest.
-constexpr double min_distinct_share = 0.3;
+/// A candidate's zone draws this many standard errors.
+constexpr double min_candidate_sigmas = 1.5;
+
+/// An idle unit has tripped if its zone lacks this many standard errors of its response.
+constexpr double min_absence_sigmas = 3;
+
+/// Each candidate costs about two fits of the balance for each sample.
+constexpr std::size_t max_candidate_count = 6;
 
 /// The logarithm of the odds that a step with no source is a trip, against a resistive fault or
 /// switched load.
@@ -33,51 +38,119 @@ constexpr double unsupplied_log_odds = 3;
 /// much wider than any real one.
 constexpr double supplied_log_odds = -2;
 
-/// A trip is certain once the course of the balance has raised its odds to this, or after this many
-/// samples. A running machine swings within them, and a tripped one does not.
-constexpr double certain_log_odds = 11;
-constexpr int max_course_count = 6;
+/// The logarithm of the odds that a fault leaves no loss, against a trip.
+constexpr double no_loss_log_odds = 2;
 
-/// Each subset of a step's candidates costs one fit.
-constexpr std::size_t max_candidate_count = 3;
+/// The logarithm of the odds against each further unit that trips at the same time.
+constexpr double further_trip_log_odds = 2;
+
+/// A trip is certain once the changes of its zone's export have raised its odds by this logarithm.
+/// About 1 in 25 of the faults that imitate the size of a trip get so far.
+constexpr double certain_log_odds = 2.7;
+
+/// After a fault, whose swings imitate more, all the evidence must raise them by this much.
+constexpr double certain_fault_log_odds = 8;
+
+// Trips that leave this share of their output, at no other bus, have the wrong size. That is this
+// much less likely than a fault or the loss of a source at their station.
+constexpr double max_size_error_share = 0.15;
+constexpr double wrong_size_log_odds = 8;
+
+/// The flows are read over this many samples. A running machine swings within them.
+constexpr int flow_count = 6;
+
+/// A sag shifts the phase of many buses, and leaves more than this share of a trip unexplained.
+constexpr double max_unexplained_share = 0.3;
 
 /// Trips are tested again at this interval, for one swing of the slowest machine.
 constexpr int review_period_count = count_samples(100ms);
 constexpr int max_review_count = count_samples(1200ms);
 
-/// The error of a governor's modelled response.
-constexpr double governor_error_share = 0.2;
+/// Adds, removes or exchanges one candidate at a time, while that improves `get_score` of the mask.
+unsigned search_masks(unsigned mask, std::size_t candidate_count, const auto& get_score,
+                      const auto& are_alternatives) {
+  for (unsigned previous = ~0U; std::exchange(previous, mask) != mask;) {
+    for (std::size_t index = 0; index < candidate_count; ++index) {
+      for (std::size_t other = 0; other <= index; ++other) {
+        const unsigned changes = 1U << index | 1U << other;
+        if ((other == index ||
+             (std::popcount(mask & changes) == 1 && are_alternatives(index, other))) &&
+            get_score(mask ^ changes) > get_score(mask)) {
+          mask ^= changes;
+        }
+      }
+    }
+  }
+  return get_score(0) > get_score(mask) ? 0 : mask;
+}
 
 }  // namespace
 
-void DeficitEstimator::add_trip(std::uint32_t unit, SampleIndex index, SampleIndex before_index,
-                                bool is_inferred) {
+/// The mechanical power of `unit` at `sample`, by its meter or by the telemetry in `states`.
+PowerEstimate DeficitEstimator::predict_output(const UnitStates& states, std::uint32_t unit,
+                                               const BalanceSample& sample) const {
+  const UnitValues& values = sample.units[unit];
+  const PowerEstimate modelled{values.get_mechanical_mw(),
+                               std::hypot(output_error_share * values.get_mechanical_mw(),
+                                          swing_error_share * values.swing_mw)};
+  if (recorder_.get_units().is_metered(sample, unit) || unit >= states.get_states().size() ||
+      !states.get_states()[unit].is_online) {
+    return modelled;
+  }
+  const double scanned_mw = states.get_states()[unit].output_mw;
+  const std::optional<PowerEstimate> output =
+      states.predict_output(unit, to_sample_time(sample.index));
+  if (!output) {
+    // A unit that has just started may have reached any output since.
+    const double headroom_mw = std::max(0.0, grid_->units[unit].max_mw - scanned_mw);
+    return {scanned_mw + headroom_mw / 4, std::hypot(modelled.sigma_mw, headroom_mw / 3)};
+  }
+  // Telemetry's trend does not predict a governor.
+  const BalanceSample* scan =
+      find_by_index(recorder_.get_history(), to_sample_index(states.get_telemetry_time()));
+  const double governor_mw =
+      scan == nullptr ? 0 : values.model.governor_mw - scan->units[unit].model.governor_mw;
+  return std::abs(governor_mw) > output->sigma_mw
+             ? PowerEstimate{scanned_mw + governor_mw,
+                             std::hypot(output->sigma_mw, governor_error_share * governor_mw)}
+             : *output;
+}
+
+void DeficitEstimator::add_trip(const UnitStates& states, std::uint32_t unit, SampleIndex index,
+                                SampleIndex before_index, bool is_inferred) {
   const BalanceHistory& history = recorder_.get_history();
   auto sample = std::ranges::upper_bound(history, before_index, {}, &BalanceSample::index);
   sample -= sample == history.begin() ? 0 : 1;
-  const UnitValues& values = sample->units[unit];
-  PowerEstimate output{values.get_mechanical_mw(),
-                       std::hypot(output_error_share * values.get_mechanical_mw(),
-                                  swing_error_share * values.swing_mw)};
-  if (!recorder_.get_units().is_metered(*sample, unit)) {
-    const double unknown_mw = states_.get_states()[unit].is_online ? output.mean_mw / 4 : 0;
-    output = states_.predict_output(unit, to_sample_time(index))
-                 .value_or(PowerEstimate{output.mean_mw, std::hypot(output.sigma_mw, unknown_mw)});
-    // Telemetry's trend does not predict a governor.
-    const BalanceSample* scan =
-        find_by_index(history, to_sample_index(states_.get_telemetry_time()));
-    const double governor_mw =
-        scan == nullptr ? 0 : values.model.governor_mw - scan->units[unit].model.governor_mw;
-    if (const UnitStates::State& state = states_.get_states()[unit];
-        state.is_online && std::abs(governor_mw) > output.sigma_mw) {
-      output = {state.output_mw + governor_mw,
-                std::hypot(output.sigma_mw, governor_error_share * governor_mw)};
+  const PowerEstimate output = predict_output(states, unit, *sample);
+  const auto position = std::ranges::upper_bound(trips_, index, {}, &TrippedUnit::index);
+  trips_.insert(position, {unit, index, sample->index, output, output, is_inferred});
+  UnitSources& units = recorder_.get_units();
+  units.set_trip(unit, index);
+  if (!units.is_metered(*sample, unit)) {
+    units.set_output_error(
+        unit, {output.mean_mw - sample->units[unit].get_mechanical_mw(), output.sigma_mw});
+    const auto step = std::ranges::find(steps_, index, &PowerStep::first_index);
+    if (step != steps_.end()) {
+      step->trip_sigma_mw = std::hypot(step->trip_sigma_mw, output.sigma_mw);
     }
   }
-  const auto position = std::ranges::upper_bound(trips_, index, {}, &TrippedUnit::index);
-  trips_.insert(position, {unit, index, sample->index, output, is_inferred});
-  recorder_.get_units().set_trip(unit, index);
   swing_model_->set_trip(unit, index);
+}
+
+/// The size of `step` is what its trips leave. Each trip takes the share of it that the error of
+/// its own output has in `prior_sigma_mw`.
+void DeficitEstimator::correct_outputs(PowerStep& step, double prior_sigma_mw) {
+  const PowerEstimate jump = step.size;
+  for (TrippedUnit& trip : trips_) {
+    if (step.has_trip && trip.index == step.first_index) {
+      const double share =
+          std::pow(recorder_.get_units().get_output_sigma_mw(trip.unit) / prior_sigma_mw, 2);
+      trip.output = {trip.prior_output.mean_mw + share * jump.mean_mw,
+                     std::hypot(std::sqrt(std::max(0.0, 1 - share)) * trip.prior_output.sigma_mw,
+                                share * jump.sigma_mw)};
+      step.size.mean_mw -= share * jump.mean_mw;
+    }
+  }
 }
 
 /// Returns whether there were any. The fit is then out of date.
@@ -85,6 +158,12 @@ bool DeficitEstimator::erase_inferred_trips(SampleIndex index) {
   return std::erase_if(trips_, [&](const TrippedUnit& trip) {
            const bool is_removed = trip.is_inferred && trip.index == index;
            if (is_removed) {
+             if (const auto step = std::ranges::find(steps_, index, &PowerStep::first_index);
+                 step != steps_.end()) {
+               step->trip_sigma_mw =
+                   std::sqrt(std::max(0.0, std::pow(step->trip_sigma_mw, 2) -
+                                               std::pow(trip.prior_output.sigma_mw, 2)));
+             }
              recorder_.get_units().set_trip(trip.unit, std::nullopt);
              swing_model_->set_trip(trip.unit, std::nullopt);
            }
@@ -101,126 +180,37 @@ void DeficitEstimator::remove_inferred_trips(SampleIndex index) {
   }
 }
 
-/// The second signal is the flow out of the unit's bus, by the relays' angles. Where a fault hides
-/// that, it is the fall of frequency, or the balance after the clearing.
-bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
-  const BalanceHistory& history = recorder_.get_history();
-  const SampleIndex newest = history.back().index;
-  const auto after = std::ranges::lower_bound(history, claim.index - 1, {}, &BalanceSample::index);
-  const BalanceSample& before = *(after - (after == history.begin() ? 0 : 1));
-  const double output_mw = before.units[claim.unit].get_mechanical_mw();
-  if (std::abs(output_mw) < get_resolution_mw() / 2) {
-    return true;
-  }
-  const BusId bus = grid_->units[claim.unit].bus;
-  const double fall_mw =
-      std::abs(before.units[claim.unit].meter.mw - history.back().units[claim.unit].meter.mw);
-  const double min_fall_mw =
-      std::clamp(min_fall_sigmas * get_trace().estimate_export_noise_mw(to_index(bus)),
-                 min_fall_share * std::abs(output_mw), std::abs(output_mw) / 2);
-  if (const auto residuals =
-          compute_residuals(recorder_.get_context(), before.index, newest, newest);
-      residuals && fall_mw > min_fall_mw &&
-      std::abs(residuals->get_drawn_mva(bus)) < (1 - min_confirmed_share) * fall_mw) {
-    return true;
-  }
-  if (newest - claim.index < schedule_.jump_count) {
+/// The only sample between a trip and a step at `onset` may hold a part of that step, so both
+/// become one. Returns whether they have.
+bool DeficitEstimator::extend_trip_step(SampleIndex onset) {
+  if (steps_.empty() || !steps_.back().has_trip || steps_.back().has_certain_trip ||
+      steps_.back().kind == PowerStep::Kind::cleared || onset > steps_.back().last_index + 2) {
     return false;
   }
-  if (is_in_fault()) {
-    const double fall_hz_per_s =
-        get_trace().get_means().find_fall_hz_per_s(claim.index + 2, newest).value_or(0);
-    return newest - claim.index >= schedule_.confirmation_count &&
-           swing_model_->get_inertia(newest) * fall_hz_per_s > min_confirmed_share * output_mw;
-  }
-  const PowerEstimate change = sum_recent_steps(before.index);
-  return (change.mean_mw - 2 * change.sigma_mw) / output_mw > min_confirmed_share - 1;
+  steps_.back().last_index = onset + schedule_.jump_count - 2;
+  return true;
 }
 
-/// A false claim leaves the unit's output as a surplus, beside what a fault before it has drawn.
-PowerEstimate DeficitEstimator::sum_recent_steps(SampleIndex index) const {
-  const auto first = std::ranges::lower_bound(steps_, index - ShedSchedule::max_fault_count, {},
-                                              &PowerStep::last_index);
-  return sum_steps(first - steps_.begin(), steps_.size());
-}
-
-/// If the meter has missed samples, its unit has tripped at the first step since its last reading.
-SampleIndex DeficitEstimator::find_trip_index(std::uint32_t unit) const {
-  const BalanceHistory& history = recorder_.get_history();
-  const auto online = std::find_if(
-      history.rbegin(), history.rend(),
-      [unit](const BalanceSample& sample) { return sample.units[unit].meter.is_online == true; });
-  const auto step = std::ranges::find_if(steps_, [&](const PowerStep& item) {
-    return online != history.rend() && item.first_index > online->index && !item.is_final;
-  });
-  return step == steps_.end() ? history.back().index
-                              : std::min(step->first_index, history.back().index);
-}
-
-void DeficitEstimator::check_claims() {
-  const BalanceSample& sample = recorder_.get_history().back();
-  UnitSources& units = recorder_.get_units();
-  for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {
-    if (units.is_metered(sample, unit) && sample.units[unit].meter.is_online == false &&
-        units.is_online(unit, sample.index) &&
-        std::ranges::count(claims_, unit, &TripClaim::unit) == 0) {
-      // With no earlier sample, neither the trip's time nor what has been shed for it is known.
-      if (recorder_.get_history().front().index + schedule_.jump_count < sample.index) {
-        claims_.push_back({unit, find_trip_index(unit)});
-      } else {
-        units.set_trip(unit, recorder_.get_history().front().index);
-        swing_model_->set_trip(unit, 0);
-      }
-    }
-  }
-  for (const TrippedUnit& trip : std::vector(trips_.begin(), trips_.end())) {
-    if (trip.is_inferred && units.is_metered(sample, trip.unit) &&
-        sample.units[trip.unit].meter.is_online == true) {
-      remove_inferred_trips(trip.index);
-    }
-  }
-  std::erase_if(claims_, [&](const TripClaim& claim) {
-    if (sample.units[claim.unit].meter.is_online == true ||
-        !units.is_online(claim.unit, sample.index)) {
-      return true;
-    }
-    if (units.is_metered(sample, claim.unit) && is_claim_confirmed(claim)) {
-      add_trip(claim.unit, claim.index, claim.index - 2, false);
-      return true;
-    }
-    const PowerEstimate change = sum_recent_steps(claim.index - 2);
-    const bool is_refuted =
-        sample.index - claim.index > ShedSchedule::lasting_loss_count ||
-        (sample.index - claim.index >= schedule_.jump_count &&
-         (change.mean_mw + 2 * change.sigma_mw) / sample.units[claim.unit].get_mechanical_mw() <
-             -min_confirmed_share);
-    if (is_refuted) {
-      recorder_.reject_meter(claim.unit, claim.index - 1);
-      fit_steps();
-    }
-    return is_refuted;
-  });
-}
-
-/// A trip lowers the export of its bus by the unit's output, which `residuals` measure against the
-/// unit's running model.
-void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& residuals) const {
+/// A trip lowers the export of its zone by the unit's output, and by what its running model gives
+/// for the step. That of an idle unit makes no step, and shows only in the next one.
+void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& residuals) {
   const BalanceHistory& history = recorder_.get_history();
   const BalanceSample& before = *find_by_index(history, step.before_index);
   const auto count = history.back().index - step.last_index;
-  const double largest_mw = residuals.drawn_mva.real().maxCoeff();
-  std::map<std::size_t, std::pair<double, std::uint32_t>> candidates;  // By zone, with its misfit.
+  const Eigen::VectorXd errors_mw = estimate_flow_errors_mw(
+      recorder_.get_context(), get_trace(), residuals, step.before_index, history.back().index);
+  std::multimap<double, std::uint32_t, std::greater<>> ranking;
   for (std::uint32_t unit = 0; unit < before.units.size(); ++unit) {
     if (recorder_.get_units().get_output(history.back(), unit).source < UnitOutput::Source::model) {
       continue;
     }
     const BusId bus = grid_->units[unit].bus;
-    const std::size_t zone = residuals.zones[to_index(bus)];
     const double drawn_mw = residuals.get_drawn_mva(bus).real();
-    const double output_mw = before.units[unit].get_model_mw();
-    double fall_mw = drawn_mw + output_mw;
+    const double error_mw = errors_mw[static_cast<Eigen::Index>(residuals.zones[to_index(bus)])];
+    const PowerEstimate output = predict_output(states_, unit, before);
+    double response_mw = -before.units[unit].get_model_mw();
     for (auto sample = history.end() - count; sample != history.end(); ++sample) {
-      fall_mw -= sample->units[unit].get_model_mw() / static_cast<double>(count);
+      response_mw += sample->units[unit].get_model_mw() / static_cast<double>(count);
     }
     // Load that has dropped at the bus, and returns, lowers the export too.
     double dropped_mw = 0;
@@ -229,86 +219,171 @@ void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& resi
         dropped_mw = std::max(0.0, dropped_mw - earlier.size.mean_mw);
       }
     }
-    const double ratio = fall_mw / output_mw;
-    if (output_mw > get_resolution_mw() && output_mw > max_flow_ratio * dropped_mw &&
-        std::max(drawn_mw, fall_mw) > min_distinct_share * largest_mw && ratio > min_flow_ratio &&
-        ratio < max_flow_ratio) {
-      const std::pair candidate(std::abs(std::log(ratio)), unit);
-      const auto entry = candidates.emplace(zone, candidate).first;
-      entry->second = std::min(entry->second, candidate);
+    const double lowest_mw = std::max(0.0, output.mean_mw - 2 * output.sigma_mw);
+    const double fall_mw = drawn_mw - response_mw;
+    if (before.units[unit].get_mechanical_mw() < get_resolution_mw() && !step.follows_fault &&
+        drawn_mw > std::max(get_resolution_mw() / 2, min_absence_sigmas * error_mw) &&
+        std::abs(fall_mw) < (1 - min_flow_share) * response_mw) {
+      recorder_.get_units().set_trip(unit, step.first_index);
+      swing_model_->set_trip(unit, step.first_index);
+      fit_steps();
+    } else if (output.mean_mw > std::max(get_resolution_mw(), max_return_ratio * dropped_mw) &&
+               fall_mw > min_flow_share * lowest_mw &&
+               (drawn_mw > min_candidate_sigmas * error_mw || step.follows_fault)) {
+      ranking.emplace(std::abs(drawn_mw) - std::abs(fall_mw - output.mean_mw), unit);
     }
   }
-  std::multimap<double, std::uint32_t> ranking;
-  for (const auto& [zone, candidate] : candidates) {
-    ranking.insert(candidate);
-  }
   step.candidates.clear();
-  for (const auto& [misfit, unit] : ranking) {
+  for (const auto& [explained_mw, unit] : ranking) {
     if (step.candidates.size() < max_candidate_count) {
       step.candidates.push_back(unit);
     }
   }
 }
 
-/// Replaces the inferred trips of `step` by its candidates in `mask`. Returns the logarithm of the
-/// odds of that explanation, up to a constant.
-double DeficitEstimator::assume_trips(PowerStep& step, unsigned mask) {
+/// Replaces the inferred trips of `step` by its candidates in `mask`, and fits the balance.
+void DeficitEstimator::assume_trips(PowerStep& step, unsigned mask) {
   erase_inferred_trips(step.first_index);
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
     if ((mask >> index & 1U) != 0) {
-      add_trip(step.candidates[index], step.first_index, step.before_index, true);
+      add_trip(states_, step.candidates[index], step.first_index, step.before_index, true);
     }
   }
   step.has_trip = std::ranges::count(trips_, step.first_index, &TrippedUnit::index) > 0;
   fit_steps();
-  const bool is_supplied = step.size.mean_mw < step.supply_mw + step.size.sigma_mw;
-  return result_.fit.log_likelihood -
-         (step.has_trip ? 0 : (is_supplied ? supplied_log_odds : unsupplied_log_odds));
 }
 
-/// Chooses the candidates without which the balance is best explained. The model of a tripped unit
-/// swings while its bus does not, so the evidence grows with each sample.
+/// The last of the samples that show the flows of `step` and of no later one.
+SampleIndex DeficitEstimator::find_flow_end(const PowerStep& step) const {
+  const auto next = std::ranges::find_if(steps_, [&](const PowerStep& item) {
+    return item.first_index > step.first_index && item.kind != PowerStep::Kind::unread;
+  });
+  return std::min(step.last_index + flow_count,
+                  next == steps_.end() ? get_newest_index() : next->before_index);
+}
+
+/// How well the trips that are now assumed explain `step`, by the balance and by the flows.
+DeficitEstimator::TripScore DeficitEstimator::score_trips(const PowerStep& step,
+                                                          const ZoneFit& zone_fit) const {
+  const BalanceContext context = recorder_.get_context();
+  const SampleIndex flow_end = find_flow_end(step);
+  const std::optional<BusResiduals> residuals =
+      compute_residuals(context, step.before_index, step.last_index + 1, flow_end);
+  const FlowFit flows = residuals
+                            ? fit_flows(*residuals,
+                                        estimate_flow_errors_mw(context, get_trace(), *residuals,
+                                                                step.before_index, flow_end),
+                                        step.size)
+                            : FlowFit{};
+  TripScore score{.zone_log_odds = zone_fit.compute_log_likelihood()};
+  if (flows.step_bus) {
+    score.remainder_zone = residuals->list_zone(*flows.step_bus);
+  }
+  int trip_count = 0;
+  for (const TrippedUnit& trip : trips_) {
+    if (trip.index == step.first_index) {
+      ++trip_count;
+      score.output_mw += trip.output.mean_mw;
+      if (std::ranges::count(score.remainder_zone, to_index(grid_->units[trip.unit].bus)) > 0) {
+        score.remainder_zone.clear();
+      }
+    }
+  }
+  const double size_mw = std::abs(step.size.mean_mw);
+  const bool has_wrong_size =
+      trip_count > 0 && score.remainder_zone.empty() &&
+      size_mw > std::max(max_size_error_share * score.output_mw, get_resolution_mw() / 2);
+  score.is_explained =
+      !has_wrong_size && flows.unexplained_mw < max_unexplained_share * (score.output_mw + size_mw);
+  double prior_log_odds = -further_trip_log_odds * std::max(0, trip_count - 1);
+  if (has_wrong_size) {
+    prior_log_odds -= wrong_size_log_odds;
+  } else if (step.size.mean_mw > std::max(0.0, step.supply_mw) + step.size.sigma_mw) {
+    prior_log_odds -= trip_count == 0 || size_mw > get_resolution_mw() ? unsupplied_log_odds : 0;
+  } else if (trip_count == 0) {
+    prior_log_odds -= supplied_log_odds;
+  }
+  if (trip_count == 0 && step.follows_fault) {
+    // The step may be no loss at all, which the filter's wide prior does not allow for.
+    prior_log_odds = std::max(prior_log_odds, no_loss_log_odds +
+                                                  std::log(unbounded_jump_mw / step.size.sigma_mw) -
+                                                  std::pow(size_mw / step.size.sigma_mw, 2) / 2);
+  }
+  score.log_odds =
+      prior_log_odds + result_.fit.log_likelihood + flows.log_likelihood + score.zone_log_odds;
+  return score;
+}
+
+/// Chooses the candidates without which the balance and the flows are best explained. The model of
+/// a tripped unit swings while its bus does not, so the evidence grows with each sample.
 void DeficitEstimator::infer_trips(PowerStep& step) {
   const SampleIndex newest = get_newest_index();
+  const auto find_trip = [&](std::uint32_t unit) {
+    return std::ranges::find_if(trips_, [&](const TrippedUnit& trip) {
+      return trip.unit == unit && trip.is_inferred && trip.index == step.first_index;
+    });
+  };
   std::erase_if(step.candidates, [&](std::uint32_t unit) {
-    const auto trip = std::ranges::find(trips_, unit, &TrippedUnit::unit);
     return recorder_.get_units().is_metered(recorder_.get_history().back(), unit) ||
-           (trip == trips_.end() ? !recorder_.get_units().is_online(unit, newest)
-                                 : !trip->is_inferred || trip->index != step.first_index);
+           (find_trip(unit) == trips_.end() && !recorder_.get_units().is_online(unit, newest));
   });
   if (step.candidates.empty()) {
     return;
   }
-  std::vector<double> scores(std::size_t{1} << step.candidates.size());
-  scores[0] = assume_trips(step, 0);
-  const double supply_mw = step.supply_mw;
-  for (unsigned mask = 1; mask < scores.size(); ++mask) {
-    scores[mask] = assume_trips(step, mask);
-  }
-  const auto best = static_cast<unsigned>(std::ranges::max_element(scores) - scores.begin());
-  if (best + 1 < scores.size()) {
-    assume_trips(step, best);
-  }
-  double output_mw = 0;
-  int nearby_count = 0;
-  for (const TrippedUnit& trip : trips_) {
-    output_mw += trip.index == step.first_index ? trip.output.mean_mw : 0;
-    nearby_count += std::abs(trip.index - step.first_index) <= max_course_count ? 1 : 0;
-  }
-  const SampleIndex age = newest - step.last_index;
-  // One fault imitates a trip at one station only.
-  const bool is_distinct = nearby_count > 1 || scores[best] - scores[0] > certain_log_odds;
-  step.has_certain_trip =
-      best != 0 &&
-      (step.has_certain_trip ||
-       (step.follows_fault
-            ? age >= max_course_count && supply_mw < min_flow_ratio * output_mw &&
-                  has_frequency_fallen(step.before_index, output_mw)
-            : step.has_pickup && (age >= max_course_count || (age > 1 && is_distinct))));
-  for (TrippedUnit& trip : trips_) {
-    if (trip.is_inferred && trip.index == step.first_index) {
-      trip.is_certain = step.has_certain_trip;
+  unsigned mask = 0;
+  unsigned certain_mask = 0;
+  for (std::size_t index = 0; index < step.candidates.size(); ++index) {
+    if (const auto trip = find_trip(step.candidates[index]); trip != trips_.end()) {
+      mask |= 1U << index;
+      certain_mask |= trip->is_certain ? 1U << index : 0;
     }
+  }
+  const BalanceContext context = recorder_.get_context();
+  const ZoneFit zone_fit(context, steps_, step);
+  std::map<unsigned, TripScore> scores;
+  const auto get_score = [&](unsigned item) -> const TripScore& {
+    if (!scores.contains(item)) {
+      assume_trips(step, item);
+      scores[item] = score_trips(step, zone_fit);
+    }
+    return scores[item];
+  };
+  mask = search_masks(
+      mask, step.candidates.size(), [&](unsigned item) { return get_score(item).log_odds; },
+      [&](std::size_t first, std::size_t second) {
+        return zone_fit.are_in_one_zone(step.candidates[first], step.candidates[second]);
+      });
+  const TripScore& best = get_score(mask);
+  const SampleIndex age = newest - step.last_index;
+  const bool has_lost_power = step.follows_fault
+                                  ? has_frequency_fallen(step.before_index, best.output_mw)
+                                  : step.has_pickup;
+  // No fault lasts longer.
+  const bool has_waited = age > ShedSchedule::max_fault_count && !step.follows_fault;
+  for (std::size_t index = 0; index < step.candidates.size(); ++index) {
+    const TripScore& running = get_score(mask ^ 1U << index);
+    const bool has_course = best.zone_log_odds - running.zone_log_odds > certain_log_odds;
+    const bool has_size = best.log_odds - running.log_odds > certain_fault_log_odds;
+    // A silent station shows little of its machine, and a fault there would be a second failure.
+    const bool is_silent =
+        context.history.back().is_missing[to_index(grid_->units[step.candidates[index]].bus)];
+    const bool is_distinct =
+        best.is_explained &&
+        (step.follows_fault ? has_course && has_size
+                            : has_course || (is_silent && has_size && age >= schedule_.jump_count));
+    certain_mask |= has_lost_power && (has_waited || is_distinct) ? 1U << index : 0;
+  }
+  assume_trips(step, mask);
+  for (std::size_t index = 0; index < step.candidates.size(); ++index) {
+    if (const auto trip = find_trip(step.candidates[index]); trip != trips_.end()) {
+      trip->is_certain = (certain_mask >> index & 1U) != 0;
+    }
+  }
+  step.has_certain_trip = mask != 0 && (mask & ~certain_mask) == 0;
+  step.is_explained = best.is_explained;
+  if (mask != 0 && !best.remainder_zone.empty() && step.kind == PowerStep::Kind::unlocated) {
+    step.kind = PowerStep::Kind::located;
+    step.zone = best.remainder_zone;
   }
 }
 
@@ -317,14 +392,17 @@ void DeficitEstimator::review_trips() {
   const SampleIndex newest = get_newest_index();
   for (PowerStep& step : steps_) {
     const SampleIndex age = newest - step.last_index;
-    if (!step.is_final && age > 0 && age <= max_review_count && newest % review_period_count == 0) {
+    const bool is_due =
+        newest % review_period_count == 0 ||
+        (step.has_trip && !step.has_certain_trip && (age > flow_count || &step != &steps_.back()));
+    if (!step.is_final && age > 0 && age <= max_review_count && is_due) {
       infer_trips(step);
     }
   }
 }
 
 /// Telemetry is the second signal for a step that no trip explains yet, and refutes a wrong one.
-void DeficitEstimator::apply_unit_status() {
+void DeficitEstimator::apply_unit_status(const UnitStates& previous_states) {
   UnitSources& units = recorder_.get_units();
   const BalanceSample& sample = recorder_.get_history().back();
   const SampleIndex earliest_scan_index = to_sample_index(states_.get_earliest_time());
@@ -359,13 +437,15 @@ void DeficitEstimator::apply_unit_status() {
     for (PowerStep& step : steps_) {
       if (!step.is_final && step.before_index <= scan_index &&
           step.kind != PowerStep::Kind::unread &&
-          (step.has_trip || compute_score(step).second > min_confirmed_share * output_mw) &&
+          step.last_index >= to_sample_index(previous_states.get_earliest_time()) &&
+          (output_mw > get_resolution_mw() || compute_score(step).first > 0) &&
+          (step.has_trip || compute_score(step).second > min_flow_share * output_mw) &&
           (best == nullptr || compute_score(step) > compute_score(*best))) {
         best = &step;
       }
     }
     if (best != nullptr) {
-      add_trip(unit, best->first_index, best->before_index, false);
+      add_trip(previous_states, unit, best->first_index, best->before_index, false);
       best->has_trip = true;
     } else {
       units.set_trip(unit, sample.index + 1);

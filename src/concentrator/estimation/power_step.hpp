@@ -25,14 +25,16 @@ struct PowerStep {
   bool follows_fault = false;     ///< It came with a fault, or while the grid still swung from one.
   PowerEstimate size;             ///< Positive for a loss. It lasts until the next step begins.
   double supply_mw = 0;           ///< An upper bound of the unmetered generation before it.
+  double trip_sigma_mw = 0;       ///< The error of the outputs that telemetry gives for its trips.
   std::vector<std::size_t> zone;  ///< The buses of which one has it, if the flows show that.
   std::optional<std::size_t> likely_bus;  ///< The best guess, even if they do not.
   std::vector<std::uint32_t> candidates;  ///< Unmetered units whose trips the flows allow.
   bool has_pickup = false;                ///< The relays' angles show that the rotors took it up.
   bool has_trip = false;                  ///< The trip of an unmetered unit explains it.
   bool has_certain_trip = false;          ///< No fault explains it as well.
-  bool may_be_trip = false;  ///< Its zone has an unmetered unit, which may have just started.
-  bool may_return = true;    ///< A fault may have stopped inverters at its bus.
+  bool is_explained = false;  ///< Its trips, with a source at most, account for it at every bus.
+  bool may_be_trip = false;   ///< Its zone has an unmetered unit, which may have just started.
+  bool may_return = true;     ///< A fault may have stopped inverters at its bus.
   bool is_final = false;
 
   /// Whether both may have been at the same bus.
@@ -47,6 +49,7 @@ struct TrippedUnit {
   SampleIndex index = 0;
   SampleIndex before_index = 0;  ///< The last sample that it has not disturbed.
   PowerEstimate output;
+  PowerEstimate prior_output;  ///< Before the balance has corrected it.
   bool is_inferred = false;  ///< Only the flows and the balance show it, so telemetry can undo it.
   bool is_certain = true;    ///< False while a resistive fault at its bus may explain it too.
 };

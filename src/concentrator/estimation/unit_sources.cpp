@@ -62,13 +62,14 @@ UnitOutput UnitSources::get_output(const BalanceSample& sample, std::size_t unit
   }
   if (is_online(unit, sample.index)) {
     return {values.is_rigid() ? UnitOutput::Source::bus_frequency : UnitOutput::Source::model,
-            values.get_model_mva()};
+            std::complex<double>(values.get_model_mva()) + units_[unit].output_error.mean_mw};
   }
   return {};
 }
 
 void UnitSources::set_trip(std::size_t unit, std::optional<SampleIndex> index) {
   units_[unit].trip_index = index.value_or(never);
+  units_[unit].output_error = {};
   ++revision_;
 }
 
@@ -148,6 +149,7 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
         (record.start_index == never ||
          sample.index - record.trip_index > ShedSchedule::incident_count)) {
       record.start_index = sample.index;
+      record.output_error = {};
       record.trip_index = never;
     }
     if (is_running) {
@@ -192,6 +194,7 @@ void UnitSources::apply_telemetry(const UnitStates& states, BalanceHistory& hist
         (record.start_index == never ||
          to_sample_index(states.get_earliest_time()) > record.trip_index + count_samples(10s))) {
       record.start_index = history.empty() ? 0 : history.back().index;
+      record.output_error = {};
       record.trip_index = never;
     }
     if (sample == nullptr || std::isnan(sample->units[unit].meter.mw)) {

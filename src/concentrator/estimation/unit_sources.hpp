@@ -37,6 +37,12 @@ class UnitSources {
   /// No value undoes a trip.
   void set_trip(std::size_t unit, std::optional<SampleIndex> index);
 
+  /// The model of a tripped unit lacked `error` of its output. `set_trip` resets it.
+  void set_output_error(std::size_t unit, PowerEstimate error) {
+    units_[unit].output_error = error;
+  }
+  double get_output_sigma_mw(std::size_t unit) const { return units_[unit].output_error.sigma_mw; }
+
   /// The meter's readings from `index` on are ignored, until telemetry agrees with them.
   void reject_meter(std::size_t unit, SampleIndex index, BalanceHistory& history);
 
@@ -60,6 +66,7 @@ class UnitSources {
     SampleIndex first_rejected_index = never;
     SampleIndex last_rejected_index = never;
     std::complex<float> offset_mva;
+    PowerEstimate output_error;
   };
 
   void check_meter(BalanceHistory& history, const Grid& grid, std::size_t unit);

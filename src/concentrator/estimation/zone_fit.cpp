@@ -1,0 +1,279 @@
+#include "concentrator/estimation/zone_fit.hpp"
+#include "common/core/median.hpp"
+
+#include <set>
+
+#include "concentrator/estimation/flow_fit.hpp"
+
+namespace zomara {
+namespace {
+
+// Standard errors of the lines: of the reactances together and of each one, as shares; of R/X; and
+// of the angle across a line before the step, or after a sample that lacks it.
+constexpr double common_reactance_sigma = 0.13;
+constexpr double line_reactance_sigma = 0.1;
+constexpr double resistance_ratio_sigma = 0.07;
+constexpr double start_angle_sigma_rad = 0.05;
+constexpr double lost_angle_sigma_rad = 0.3;
+
+/// This share of those errors' effect varies from sample to sample.
+constexpr double line_remainder_share = 0.3;
+
+/// The noise of the angles is measured, and this allows for that of the voltages too.
+constexpr double noise_scale = 1.5;
+
+/// A bus's load reading has this share of noise, and may lead or lag the phasors by this share of
+/// a sample.
+constexpr double load_noise_share = 0.004;
+constexpr double load_timing_share = 0.4;
+
+/// A load with no reading moves by about this share in a sample.
+constexpr double estimated_load_share = 0.01;
+
+/// The difference of two readings of a meter has this share of noise.
+constexpr double meter_noise_share = 0.007;
+
+/// One machine's errors are this multiple of those of the sum over all machines.
+constexpr double single_machine_scale = 1.5;
+
+// What those errors leave of a model's change in one sample: shares of that change and of its
+// swing.
+constexpr double change_error_share = 0.1;
+constexpr double swing_error_share = 0.005;
+
+/// A machine swings against its bus at up to 2 Hz, so this share of an unknown swing passes in one
+/// sample.
+constexpr double swing_rate_share = 0.2;
+
+/// The model at a bus with no reading lacks this share of the machine's swing.
+constexpr double interpolated_swing_share = 0.4;
+
+// A machine whose model is unusable changes its output by about this share of its rating in a
+// sample, and keeps this share of that change for the next.
+constexpr double unknown_rate_share = 0.04;
+constexpr double rate_retention = 0.9;
+
+/// A model is unusable if it may be wrong by this share of its rating.
+constexpr double max_model_error_share = 0.1;
+
+double estimate_unknown_swing_mw(const Grid& grid, const BalanceSample& sample, std::size_t unit) {
+  const UnitValues& values = sample.units[unit];
+  return values.upset_mw + (sample.is_missing[to_index(grid.units[unit].bus)]
+                                ? interpolated_swing_share * values.swing_mw
+                                : 0);
+}
+
+/// An innovation of this many standard deviations has half of its weight.
+constexpr double outlier_sigmas = 2;
+
+/// The noise of the change of the flow on `lines` in one sample, from the samples until `last`.
+/// Third differences remove the swings, and their median removes the jumps.
+double measure_noise_mw(const BalanceHistory& history, SampleIndex last,
+                        std::span<const LineNetwork::Branch> lines) {
+  constexpr int window_count = count_samples(1s);
+  constexpr double sigmas_per_median = 1.48;
+  std::vector<double> flows_mw;
+  for (auto sample =
+           std::ranges::lower_bound(history, last - window_count, {}, &BalanceSample::index);
+       sample != history.end() && sample->index <= last; ++sample) {
+    double& mw = flows_mw.emplace_back();
+    for (const LineNetwork::Branch& line : lines) {
+      mw += line.mw_per_rad * (sample->angles_rad[line.from_bus] - sample->angles_rad[line.to_bus]);
+    }
+  }
+  std::vector<double> differences_mw;
+  for (std::size_t index = 3; index < flows_mw.size(); ++index) {
+    differences_mw.push_back(std::abs(flows_mw[index] - 3 * flows_mw[index - 1] +
+                                      3 * flows_mw[index - 2] - flows_mw[index - 3]));
+  }
+  return differences_mw.empty()
+             ? 0
+             : sigmas_per_median * select_middle(differences_mw) / std::sqrt(6.0);
+}
+
+}  // namespace
+
+ZoneFit::ZoneFit(const BalanceContext& context, const std::deque<PowerStep>& steps,
+                 const PowerStep& step)
+    : context_(&context) {
+  auto sample =
+      std::ranges::lower_bound(context.history, step.before_index, {}, &BalanceSample::index);
+  const BalanceSample& start = *sample;
+  std::vector samples{&start};
+  std::vector<bool> is_missing(start.is_missing.size());
+  std::vector<bool> has_lost_angle = is_missing;
+  for (++sample; sample != context.history.end(); ++sample) {
+    const bool is_in_jump = std::ranges::any_of(steps, [&](const PowerStep& item) {
+      return sample->index > item.before_index && sample->index <= item.last_index;
+    });
+    std::vector<bool>& flags = is_in_jump ? has_lost_angle : is_missing;
+    std::transform(flags.begin(), flags.end(), sample->is_missing.begin(), flags.begin(),
+                   std::logical_or());
+    if (!is_in_jump) {
+      samples.push_back(&*sample);
+    }
+  }
+  const std::vector<std::size_t> zone_ids = context.graph.list_zones(is_missing);
+  const Eigen::VectorXd offsets_rad =
+      context.network.solve_angles_rad(sum_injections_mva(context, start).real(), start.loads_mw) -
+      start.angles_rad;
+  std::set<std::size_t> fitted_ids;
+  for (const std::uint32_t candidate : step.candidates) {
+    const auto unit_bus = static_cast<Eigen::Index>(to_index(context.grid.units[candidate].bus));
+    const std::size_t id = zone_ids[unit_bus];
+    if (!fitted_ids.insert(id).second) {
+      continue;
+    }
+    Zone& zone = zones_.emplace_back();
+    for (std::size_t unit = 0; unit < context.grid.units.size(); ++unit) {
+      if (zone_ids[to_index(context.grid.units[unit].bus)] == id) {
+        zone.units.push_back(unit);
+      }
+    }
+    std::vector<Eigen::Index> buses;
+    for (std::size_t bus = 0; bus < zone_ids.size(); ++bus) {
+      if (zone_ids[bus] == id) {
+        buses.push_back(static_cast<Eigen::Index>(bus));
+      }
+    }
+    std::vector<LineNetwork::Branch> lines;  // Each leaves the zone from its first bus.
+    for (LineNetwork::Branch line : context.network.get_branches()) {
+      if (zone_ids[line.to_bus] == id) {
+        std::swap(line.from_bus, line.to_bus);
+      }
+      if (zone_ids[line.from_bus] == id && zone_ids[line.to_bus] != id) {
+        lines.push_back(line);
+      }
+    }
+    zone.noise_mw = measure_noise_mw(context.history, step.before_index, lines);
+    for (const BalanceSample* item : samples) {
+      Point point{item, 1 / std::pow(std::max(item->voltages_pu[unit_bus], 0.1), 2)};
+      for (const Eigen::Index bus : buses) {
+        point.load_mw += point.scale * item->loads_mw[bus];
+        point.estimated_mw += item->is_missing[bus] ? point.scale * item->loads_mw[bus] : 0;
+      }
+      point.errors_mw.setZero(2 + 2 * std::ssize(lines));
+      for (Eigen::Index term = 2; const auto& [from, to, mw_per_rad, resistance_ratio] : lines) {
+        const double angle_rad =
+            item->angles_rad[from] + offsets_rad[from] - item->angles_rad[to] - offsets_rad[to];
+        const std::complex<double> product_pu =
+            std::polar(item->voltages_pu[from] * item->voltages_pu[to], angle_rad);
+        const std::complex<double> flow_mva = point.scale * mw_per_rad *
+                                              (std::pow(item->voltages_pu[from], 2) - product_pu) /
+                                              std::complex<double>(resistance_ratio, -1);
+        point.export_mw += flow_mva.real();
+        point.errors_mw[0] += common_reactance_sigma * flow_mva.real();
+        point.errors_mw[1] += resistance_ratio_sigma * flow_mva.imag();
+        point.errors_mw[term++] = line_reactance_sigma * flow_mva.real();
+        point.errors_mw[term++] =
+            (has_lost_angle[from] || has_lost_angle[to] ? lost_angle_sigma_rad
+                                                        : start_angle_sigma_rad) *
+            point.scale * mw_per_rad * product_pu.real();
+      }
+      zone.points.push_back(std::move(point));
+    }
+  }
+}
+
+/// A Bayesian regression of the changes from sample to sample on the errors of lines and machines.
+double ZoneFit::fit_zone(const Zone& zone, bool ignores_upset) const {
+  std::vector<std::size_t> units;
+  double rate_variance = 0;
+  for (const std::size_t unit : zone.units) {
+    const BalanceSample& first = *zone.points[zone.points.size() > 1 ? 1 : 0].sample;
+    const double rating_mva = context_->grid.units[unit].rating_mva;
+    if (ignores_upset &&
+        context_->units.get_output(first, unit).source > UnitOutput::Source::meter &&
+        estimate_unknown_swing_mw(context_->grid, first, unit) >
+            max_model_error_share * rating_mva) {
+      rate_variance += std::pow(unknown_rate_share * rating_mva, 2);
+    } else {
+      units.push_back(unit);
+    }
+  }
+  const auto sum_residual_mw = [&](const Point& point) {
+    double mw = 0;
+    for (const std::size_t unit : units) {
+      const UnitOutput output = context_->units.get_output(*point.sample, unit);
+      const UnitValues& values = point.sample->units[unit];
+      mw += output.source > UnitOutput::Source::meter
+                ? output.mva.real() - values.get_inertial_mw() + values.model.inertial_mw
+                : output.mva.real();
+    }
+    return point.scale * mw - point.load_mw - point.export_mw;
+  };
+  const Eigen::Index line_count = zone.points.front().errors_mw.size();
+  const Eigen::Index size = line_count + machine_error_count + 2;
+  const Eigen::Index rate_state = size - 2;
+  Eigen::VectorXd means = Eigen::VectorXd::Zero(size);
+  Eigen::MatrixXd covariance = Eigen::MatrixXd::Identity(size, size);
+  double log_likelihood = 0;
+  for (auto point = zone.points.begin() + 1; point < zone.points.end() - 1; ++point) {
+    const Point& next = point[1];
+    means[rate_state] *= rate_retention;
+    covariance.row(rate_state) *= rate_retention;
+    covariance.col(rate_state) *= rate_retention;
+    covariance(rate_state, rate_state) += 1 - std::pow(rate_retention, 2);
+    if (next.sample->index > point->sample->index + 1) {
+      continue;
+    }
+    Eigen::VectorXd loadings = Eigen::VectorXd::Zero(size);
+    loadings.head(line_count) = next.errors_mw - point->errors_mw;
+    loadings[rate_state] = std::sqrt(rate_variance);
+    // What the zone draws may be a constant power or a constant impedance.
+    loadings[size - 1] = (sum_residual_mw(*point) - sum_residual_mw(zone.points.front())) *
+                         (next.scale / point->scale - 1);
+    double variance = std::pow(noise_scale * zone.noise_mw, 2) +
+                      std::pow(line_remainder_share, 2) * loadings.head(line_count).squaredNorm() +
+                      std::pow(load_noise_share * next.load_mw, 2) +
+                      std::pow(load_timing_share * (next.load_mw - point->load_mw), 2) +
+                      std::pow(estimated_load_share * next.estimated_mw, 2);
+    for (const std::size_t unit : units) {
+      const UnitOutput output = context_->units.get_output(*next.sample, unit);
+      const UnitOutput earlier = context_->units.get_output(*point->sample, unit);
+      const UnitValues& values = next.sample->units[unit];
+      const UnitResponse& previous = point->sample->units[unit].model;
+      if ((output.source > UnitOutput::Source::meter) !=
+          (earlier.source > UnitOutput::Source::meter)) {
+        variance += std::pow(context_->grid.units[unit].rating_mva, 2);
+      } else if (output.source > UnitOutput::Source::meter) {
+        for (int error = 0; error < machine_error_count; ++error) {
+          loadings[line_count + error] +=
+              single_machine_scale * (values.model.errors_mw[error] - previous.errors_mw[error]);
+        }
+        const double unknown_mw = estimate_unknown_swing_mw(context_->grid, *next.sample, unit);
+        variance +=
+            std::pow(change_error_share * (values.model.inertial_mw - previous.inertial_mw), 2) +
+            std::pow(swing_error_share * values.swing_mw + swing_rate_share * unknown_mw, 2);
+      } else {
+        variance += std::pow(meter_noise_share * output.mva.real(), 2);
+      }
+    }
+    const Eigen::VectorXd gains = covariance * loadings;
+    variance += loadings.dot(gains);
+    const double innovation_mw =
+        sum_residual_mw(next) - sum_residual_mw(*point) - loadings.dot(means);
+    const double excess = 1 + std::pow(innovation_mw / outlier_sigmas, 2) / variance;
+    log_likelihood += compute_log_density(innovation_mw, variance);
+    means += gains * (innovation_mw / variance / excess);
+    covariance -= gains * gains.transpose() / (variance * excess);
+  }
+  return log_likelihood;
+}
+
+bool ZoneFit::are_in_one_zone(std::size_t first_unit, std::size_t second_unit) const {
+  return std::ranges::any_of(zones_, [&](const Zone& zone) {
+    return std::ranges::binary_search(zone.units, first_unit) &&
+           std::ranges::binary_search(zone.units, second_unit);
+  });
+}
+
+double ZoneFit::compute_log_likelihood() const {
+  double log_likelihood = 0;
+  for (const Zone& zone : zones_) {
+    log_likelihood += std::max(fit_zone(zone, false), fit_zone(zone, true));
+  }
+  return log_likelihood;
+}
+
+}  // namespace zomara

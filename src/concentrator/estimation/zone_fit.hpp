@@ -1,0 +1,47 @@
+#pragma once
+
+#include "concentrator/estimation/bus_residuals.hpp"
+#include "concentrator/estimation/power_step.hpp"
+
+namespace zomara {
+
+/// Tests which units of a zone run, by how its export changes after a step. A running machine
+/// answers every movement of its bus, and the bus of a tripped one only passes power through. The
+/// test ignores the size of the step, which a fault or a lost source can imitate.
+class ZoneFit {
+ public:
+  /// Reads the samples after `step`, other than those in which one of `steps` jumps, in the zones
+  /// of `step.candidates`. `context` must outlive the fit.
+  ZoneFit(const BalanceContext& context, const std::deque<PowerStep>& steps, const PowerStep& step);
+
+  /// For the units that `context` now has online, up to a constant.
+  double compute_log_likelihood() const;
+
+  bool are_in_one_zone(std::size_t first_unit, std::size_t second_unit) const;
+
+ private:
+  /// A zone at one sample. Each power is divided by the square of the zone's voltage, which makes
+  /// that of a fault constant.
+  struct Point {
+    const BalanceSample* sample = nullptr;
+    double scale = 1;           ///< The inverse of that square.
+    double load_mw = 0;         ///< Of the zone's feeders.
+    double estimated_mw = 0;    ///< The part of it that has no reading.
+    double export_mw = 0;       ///< By the lines' nameplate data.
+    Eigen::VectorXd errors_mw;  ///< The change of `export_mw` by each standard error of those data.
+  };
+
+  struct Zone {
+    std::vector<std::size_t> units;
+    std::vector<Point> points;  ///< The first is from before the step.
+    double noise_mw = 0;
+  };
+
+  /// With `ignores_upset`, a model that is upset or interpolated is replaced by an unknown swing.
+  double fit_zone(const Zone& zone, bool ignores_upset) const;
+
+  const BalanceContext* context_;
+  std::vector<Zone> zones_;
+};
+
+}  // namespace zomara
