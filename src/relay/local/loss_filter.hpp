@@ -3,20 +3,9 @@
 #include <memory>
 
 #include "model/trace/trace.hpp"
-#include "relay/local/loss_belief.hpp"
+#include "relay/local/loss_prior.hpp"
 
 namespace zomara {
-
-/// What is known before a disturbance.
-struct LossPrior {
-  std::shared_ptr<const ResponseModel> model;
-  UnitStates units;
-  double load_mw = 0;
-  double shed_mw = 0;       ///< Of that, since the table.
-  double unmetered_mw = 0;  ///< The generation that is no unit, with the typical line losses.
-  double frequency_sigma_hz = 0;
-  double voltage_sigma_pu = 0;
-};
 
 /// Explains one bus's trace from a jump on. Losses, short circuits and line openings compete, each
 /// at every onset near a jump and with every time of its shed or clearing, and so does a plain

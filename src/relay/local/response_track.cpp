@@ -1,308 +1,235 @@
 #include "relay/local/response_track.hpp"
 
-#include <numbers>
+#include "model/signatures/cut_off_contract.hpp"
 
 namespace zomara {
 namespace {
 
-/// At each sample, wandering load moves the slope of frequency by this many Hz a sample, and the
-/// voltage by this many per unit.
-constexpr float wander_sigma = 5e-5F;
-
-/// A swing keeps its curvature for about a quarter of its period, which is this correlation between
-/// samples.
-constexpr float swing_correlation = 0.93F;
-
-// With a drift above 1, the baselines swing smoothly by the first share of that times the wander,
-// and at random by the second.
-constexpr float smooth_drift_share = 0.5F;
-constexpr float random_drift_share = 0.1F;
-
-/// What the factors omit is a smooth curve with this correlation between samples. Only in a jump of
-/// phase is it independent.
-constexpr float residual_correlation = 0.97F;
-
-/// The share of a trained residual that the plant shows. Training widens every range of the plant.
-constexpr float residual_share = 0.7F;
-
 /// A response is linear in the size up to this many standard deviations of the simulated sizes.
 constexpr float max_size_score = 2.5;
 
-// The errors of a shed against the simulated one, as its states describe them. Failed relays make
-// it smaller than the loss, and breakers open at any time within a sample.
-constexpr float mean_shed_error = -0.1F;
-constexpr float shed_sigma = 0.15F;
-constexpr float timing_sigma = 0.5F;
+// Breakers open at any time within a sample, and their spread differs from the simulated one.
+constexpr float delay_sigma = 0.5F;
 constexpr float spread_sigma = 0.2F;
-constexpr float late_sigma = 0.05F;
 
-/// Of a shed's curvature in time, this share is an error that its timing and spread do not cover.
+/// In a gap only every third sample is tried, so a time there has this further error in samples.
+constexpr float gap_delay_sigma = 1;
+
+/// Of a step's curvature in time, this share is an error that its delay and spread do not cover.
 constexpr float pulse_error_share = 0.15F;
 
-/// The drift that the opening of a line leaves after a fault.
-constexpr float opened_line_drift = 15;
+/// A step with a smaller share keeps the errors of timing of this one.
+constexpr float min_timed_share = 0.1F;
 
-/// Later rounds open within about this time of the first.
-constexpr int late_count = count_samples(300ms);
+/// Main protection clears a fault in about five samples, so this share of faults lasts one more.
+constexpr double fault_survival = 0.8;
 
-// The probability that a value is an outlier, and what that gains after another. A jump lasts three
-// samples, and about one in a few hundred samples near an event begins one.
-constexpr float outlier_prior = 0.003F;
-constexpr float repeated_outlier_prior = 0.6F;
+using Factors = Eigen::Matrix<float, factor_count, 1>;
 
-/// Local switching steps the voltage by up to 1%, so a larger unexplained step is a fault.
-constexpr float max_switching_pu = 0.012F;
-
-/// Noise passes this many standard deviations of a change about once in a few hundred samples.
-constexpr float rough_sigmas = 2.7F;
-
-/// A jump of phase disturbs this many samples, with the spread of the breakers.
-constexpr int pulse_count = 4;
-
-auto get_loadings(const SignatureRow& row) {
-  using Loadings = Eigen::Matrix<std::int8_t, factor_count, 1>;
-  return row.scale.get_value() * Loadings::Map(row.loadings.data()).cast<float>();
+Factors get_loadings(const SignatureRow& row) {
+  return row.scale.get_value() *
+         Eigen::Matrix<std::int8_t, factor_count, 1>::Map(row.loadings.data()).cast<float>();
 }
 
-float square(float value) { return value * value; }
+/// The loadings of the factors other than the size, as loadings of the unknowns.
+TrackState::Vector get_shape_loadings(const SignatureRow& row) {
+  TrackState::Vector loadings = TrackState::Vector::Zero();
+  loadings.head<factor_count>() = get_loadings(row);
+  loadings[0] = 0;
+  return loadings;
+}
 
-/// The source's size as a value of the response's first factor.
 float compute_size_score(const EventSource& source) {
-  return std::clamp<float>(
-      (source.size.mean_mw - source.hypothesis->mean_mw()) / source.hypothesis->sigma_mw(),
-      -max_size_score, max_size_score);
+  return std::clamp<float>((std::abs(source.size.mean_mw) - source.hypothesis->mean_mw()) /
+                               source.hypothesis->sigma_mw(),
+                           -max_size_score, max_size_score);
 }
 
-/// The densities of an error as an ordinary one and as an outlier, each times its probability.
-struct ErrorDensity {
-  ErrorDensity(float error, float variance, float roughness, float previous_outlier_probability)
-      : tail(1 + square(error) / (5 * variance)) {
-    // Student's distribution with 5 degrees of freedom, and Cauchy's.
-    constexpr float student_peak = 0.3796F;
-    const float prior = outlier_prior + repeated_outlier_prior * previous_outlier_probability;
-    const float scale = std::max(roughness, std::sqrt(variance));
-    const float outlier =
-        prior * scale / (std::numbers::pi_v<float> * (square(scale) + square(error)));
-    total = outlier + (1 - prior) * student_peak / (std::sqrt(variance) * tail * tail * tail);
-    outlier_probability = outlier / total;
-  }
-
-  float tail;
-  float total = 0;
-  float outlier_probability = 0;
-};
+float compute_mean(const SignatureRow& row, float size_score) {
+  return row.mean + row.scale.get_value() * static_cast<float>(row.loadings[0]) * size_score;
+}
 
 }  // namespace
 
-TrackSample::TrackSample(const Trace& trace, SampleIndex sample_index,
-                         const std::array<float, 2>& sigmas)
-    : index(sample_index),
-      values{trace.get_point(index).deviation_hz, std::log(trace.get_point(index).voltage_pu)},
-      noise(sigmas),
-      roughness(sigmas),
-      is_valid(trace.get_point(index).is_valid()) {
-  for (SampleIndex last = index - pulse_count + 2; last <= index; ++last) {
-    const auto get_hz = [&](int age) { return trace.get_point(last - age).deviation_hz; };
-    // After a gap, a value may have moved by 1 Hz or 1 pu.
-    const float curvature_hz = std::fmin(std::abs(get_hz(0) - 2 * get_hz(1) + get_hz(2)), 1.0F);
-    const float step_pu =
-        std::abs(trace.get_point(last).voltage_pu - trace.get_point(last - 1).voltage_pu);
-    roughness = {std::max(roughness[0], curvature_hz), std::max(roughness[1], step_pu)};
-    is_rough = square(curvature_hz) > 6 * square(rough_sigmas * noise[0]) ||
-               square(step_pu) > 2 * square(rough_sigmas * noise[1]);
+OnsetMoments compute_onset_moments(const EventSource& source) {
+  OnsetMoments moments;
+  const auto size_mw = static_cast<float>(source.gain * source.size.mean_mw);
+  for (std::size_t index = 0; index < moments.size(); ++index) {
+    const SignatureRow& row = source.response->loss[index];
+    const float mean = size_mw * compute_mean(row, compute_size_score(source));
+    moments[index] = {
+        mean, square(mean) * (square(source.size.sigma_mw / source.size.mean_mw) +
+                              square(source.gain_sigma)) +
+                  square(size_mw * source.spread) *
+                      (square(row.residual.get_value()) + get_shape_loadings(row).squaredNorm())};
+  }
+  return moments;
+}
+
+ResponseTrack::ResponseTrack(const BaselineTrack& baseline, const EventSource& source,
+                             const TrackSample& first)
+    : baseline_(baseline),
+      source_(&source),
+      size_score_(compute_size_score(source)),
+      onset_index_(first.index) {
+  baseline_.score += source.log_prior;
+  TrackState& state = baseline_.state;
+  state.add_variance(0, square(source.size.sigma_mw / source.size.mean_mw));
+  for (int factor = 1; factor < factor_count; ++factor) {
+    state.add_variance(factor, square(source.spread));
+  }
+  for (int channel = 0; channel < channel_count; ++channel) {
+    state.add_variance(TrackState::gain + channel, square(source.gain_sigma));
+  }
+  state.add_variance(TrackState::onset_delay, first.is_valid ? 0 : square(gap_delay_sigma));
+}
+
+void ResponseTrack::add_step(const EventStep& step, const TrackSample& first) {
+  TrackState& state = baseline_.state;
+  if (step_count_ > 0) {
+    state.add_unknown(TrackState::earlier_share, TrackState::step_share);
+    // The delay of the previous step has left a step of frequency.
+    const SampleIndex age = std::min<SampleIndex>(first.index - get_step_index() + pulse_count,
+                                                  incident_response_length - 2);
+    const IncidentResponse::Rows& rows = source_->response->shed;
+    state.add_unknown(TrackState::level, TrackState::step_delay,
+                      source_->size.mean_mw * steps_[step_count_ - 1].share *
+                          (get_mean(rows, age + 1, 0) - get_mean(rows, age, 0)));
+  }
+  baseline_.score += std::log(step.probability);
+  outcome_ = step.outcome;
+  steps_[step_count_++] = {first.index, step.share};
+  state.reset_unknown(TrackState::step_share, step.share_sigma);
+  state.reset_unknown(TrackState::step_delay,
+                      std::hypot(delay_sigma, first.is_valid ? 0 : gap_delay_sigma));
+  state.reset_unknown(TrackState::step_spread, spread_sigma);
+  if (!is_loss(*source_->hypothesis) && outcome_ == EventOutcome::other) {
+    baseline_.expect_switching();
   }
 }
 
-ResponseTrack::ResponseTrack(const TrackSample& first) {
-  mean_[level_state] = first.values[0];
-  mean_[voltage_state] = first.values[1];
-  // These are wide: 0.1 Hz, 3% and 0.5 Hz/s.
-  covariance_.setZero();
-  covariance_.diagonal().segment<3>(level_state) << 1e-2F, 1e-3F, 1e-4F;
+float ResponseTrack::get_mean(const IncidentResponse::Rows& rows, SampleIndex age,
+                              int channel) const {
+  return age < 0 ? 0 : compute_mean(rows[channel_count * age + channel], size_score_);
 }
 
-void ResponseTrack::start_event(const EventSource& source, SampleIndex index) {
-  source_ = &source;
-  onset_index_ = index;
-  score += source.log_prior;
-  size_score_ = compute_size_score(source);
-  covariance_.diagonal().head<factor_count>().setConstant(square(source.spread));
-  covariance_(0, 0) = square(source.size.sigma_mw / source.size.mean_mw);
-  covariance_.diagonal().segment<2>(residual_state).setConstant(square(residual_share));
-  // The ratio is exact only for the centre of inertia.
-  covariance_(rocof_state, rocof_state) = square((source.rocof_ratio - 1) / 2);
-}
-
-void ResponseTrack::set_outcome(EventOutcome outcome, SampleIndex index) {
-  outcome_ = outcome;
-  outcome_index_ = index;
-  const bool is_shed = is_loss(*source_->hypothesis) && outcome == EventOutcome::answered;
-  mean_[share_state] = is_shed ? mean_shed_error : 0;
-  covariance_.diagonal().segment<4>(share_state) << square(is_shed ? shed_sigma : late_sigma),
-      square(timing_sigma), square(spread_sigma), square(late_sigma);
-  if (!is_loss(*source_->hypothesis) && outcome == EventOutcome::other) {
-    // The line's opening steps the voltage and starts a swing, neither of which was simulated.
-    drift_ = std::max(drift_, opened_line_drift);
-    outlier_probability_ = 1;
-    covariance_(voltage_state, voltage_state) += square(max_switching_pu);
-    covariance_(slope_state, slope_state) += square(4 * opened_line_drift * wander_sigma);
-  }
-}
-
-float ResponseTrack::get_mean(const SignatureRow& row) const {
-  return row.mean + row.scale.get_value() * row.loadings[0] * size_score_;
-}
-
-ResponseTrack::Prediction ResponseTrack::predict_response(SampleIndex index, int channel) const {
+/// Adds each step's response for each MW of the event, and returns the sum's residual.
+float ResponseTrack::add_step_responses(SampleIndex index, int channel,
+                                        TrackPrediction& result) const {
   const IncidentResponse& response = *source_->response;
-  const SignatureRow& first = response.loss[2 * (index - onset_index_) + channel];
-  Prediction result{get_mean(first)};
-  result.loadings.head<factor_count>() = get_loadings(first);
-  float residual = first.residual.get_value();
-  bool is_pulse = index - onset_index_ < pulse_count - 1;
-  if (outcome_ != EventOutcome::none) {
-    const bool is_return = outcome_ == EventOutcome::other && is_loss(*source_->hypothesis);
-    const IncidentResponse::Rows& rows = is_return ? response.loss : response.shed;
-    const float sign = is_return ? -1 : 1;
-    const SampleIndex age = index - outcome_index_;
-    const auto get_second = [&](int offset) {
-      return age + offset < 0 ? 0 : sign * get_mean(rows[2 * (age + offset) + channel]);
-    };
-    const float value = get_second(0);
-    float late_value = 0;
-    for (int part = 2; part <= 5; ++part) {
-      late_value += get_second(-late_count * part / 5) / 4;
+  const bool is_return = outcome_ == EventOutcome::other && is_loss(*source_->hypothesis);
+  const IncidentResponse::Rows& rows = is_return ? response.loss : response.shed;
+  const float sign = is_return ? -1 : 1;
+  float earlier_weight = 0;
+  for (const Step& step : std::span(steps_).first(step_count_)) {
+    const SampleIndex age = index - step.index;
+    const float mean = sign * get_mean(rows, age, channel);
+    Factors loadings = sign * get_loadings(rows[channel_count * age + channel]);
+    result.mean += step.share * mean;
+    result.loadings.head<factor_count>() += step.share * loadings;
+    loadings[0] = mean;
+    const float fitted = mean + loadings.dot(baseline_.state.get_mean().head<factor_count>());
+    if (step.index < get_step_index()) {
+      result.loadings[TrackState::earlier_share] += std::abs(step.share) * fitted;
+      earlier_weight += std::abs(step.share);
+      continue;
     }
-    result.mean += value;
-    result.loadings.head<factor_count>() += sign * get_loadings(rows[2 * age + channel]);
-    result.loadings.segment<4>(share_state) << value, (get_second(1) - get_second(-1)) / 2,
-        get_second(1) - 2 * value + get_second(-1), late_value - value;
-    residual = std::hypot(rows[2 * age + channel].residual.get_value(),
-                          pulse_error_share * result.loadings[spread_state]);
-    is_pulse = age < pulse_count;
+    const float next = sign * get_mean(rows, age + 1, channel);
+    const float previous = sign * get_mean(rows, age - 1, channel);
+    const float scale = std::max(step.share, min_timed_share);
+    result.loadings[TrackState::step_share] = fitted;
+    result.loadings[TrackState::step_delay] = scale * (next - previous) / 2;
+    result.loadings[TrackState::step_spread] = scale * (next - 2 * mean + previous);
   }
+  result.loadings[TrackState::earlier_share] /= earlier_weight > 0 ? earlier_weight : 1;
+  // The trained residuals are those of the event alone, and of its sum with a whole step.
+  const float share = std::clamp(get_step_share(), 0.0F, 1.0F);
+  const SignatureRow& alone = response.loss[channel_count * (index - onset_index_) + channel];
+  const SignatureRow& sum = rows[channel_count * (index - steps_[0].index) + channel];
+  return std::sqrt(square(share * sum.residual.get_value()) +
+                   square((1 - share) * alone.residual.get_value()) +
+                   square(pulse_error_share * result.loadings[TrackState::step_spread]));
+}
+
+TrackPrediction ResponseTrack::predict_response(SampleIndex index, int channel) const {
+  const IncidentResponse::Rows& rows = source_->response->loss;
+  const SampleIndex age = index - onset_index_;
+  const SignatureRow& row = rows[channel_count * age + channel];
+  TrackPrediction result{compute_mean(row, size_score_)};
+  result.loadings.head<factor_count>() = get_loadings(row);
+  result.loadings[TrackState::onset_delay] =
+      age > pulse_count ? result.mean - get_mean(rows, age - 1, channel) : 0;
+  const float residual =
+      source_->spread *
+      (step_count_ > 0 ? add_step_responses(index, channel, result) : row.residual.get_value());
   // The response is for each MW, and its first factor describes how that changes with the size.
-  result.loadings[0] = result.mean + (std::abs(size_score_) < max_size_score
-                                          ? result.loadings[0] * source_->size.mean_mw /
-                                                source_->hypothesis->sigma_mw()
-                                          : 0);
-  residual *= source_->spread;
-  result.loadings[residual_state + channel] = residual;
-  result.loadings[rocof_state] = channel == 0 ? result.mean : 0;
-  const float scale = source_->size.mean_mw * (channel == 0 ? source_->rocof_ratio : 1);
-  const float white_residual =
-      std::hypot(residual_share * residual, (source_->rocof_ratio - 1) / 2 * result.mean);
-  return {scale * result.mean, scale * result.loadings,
-          is_pulse ? square(scale * white_residual) : 0};
-}
-
-void ResponseTrack::advance_state() {
-  const auto add_state = [this](StateIndex sum, StateIndex term) {
-    mean_[sum] += mean_[term];
-    covariance_.row(sum) += covariance_.row(term);
-    covariance_.col(sum) += covariance_.col(term);
-  };
-  const auto decay_state = [this](int state, float correlation, float sigma) {
-    mean_[state] *= correlation;
-    covariance_.row(state) *= correlation;
-    covariance_.col(state) *= correlation;
-    covariance_(state, state) += square(sigma) * (1 - square(correlation));
-  };
-  add_state(level_state, slope_state);
-  add_state(voltage_state, voltage_slope_state);
-  add_state(slope_state, curvature_state);
-  covariance_.diagonal().segment<2>(voltage_state).array() +=
-      square(wander_sigma * std::max(1.0F, random_drift_share * drift_));
-  for (const StateIndex state : {curvature_state, voltage_slope_state}) {
-    decay_state(state, swing_correlation, smooth_drift_share * wander_sigma * (drift_ - 1));
+  const auto size_mw = static_cast<float>(source_->size.mean_mw);
+  result.loadings[0] =
+      result.mean + (std::abs(size_score_) < max_size_score
+                         ? result.loadings[0] * std::abs(size_mw) / source_->hypothesis->sigma_mw()
+                         : 0);
+  result.loadings[TrackState::residual + channel] = residual;
+  result.loadings[TrackState::gain + channel] = result.mean;
+  const float scale = size_mw * source_->gain;
+  // Only in a jump of phase are the errors independent between samples.
+  if (index - get_step_index() < pulse_count - (step_count_ > 0 ? 0 : 1)) {
+    result.variance = square(scale * BaselineTrack::residual_sigma * residual) +
+                      square(scale * source_->gain_sigma * result.mean);
   }
-  decay_state(residual_state, residual_correlation, residual_share);
-  decay_state(voltage_residual_state, residual_correlation, residual_share);
-}
-
-void ResponseTrack::add_value(const TrackSample& sample, int channel) {
-  Prediction prediction =
-      source_ == nullptr ? Prediction() : predict_response(sample.index, channel);
-  prediction.loadings[level_state + channel] = 1;
-  const float error = sample.values[channel] - prediction.mean - prediction.loadings.dot(mean_);
-  const State gain = covariance_.lazyProduct(prediction.loadings);
-  const float variance = square(sample.noise[channel]) + prediction.variance +
-                         std::max(0.0F, prediction.loadings.dot(gain));
-
-  const ErrorDensity density(error, variance, sample.roughness[channel], outlier_probability_);
-  const float probability = density.outlier_probability;
-  score += std::log(density.total * sample.noise[channel]);
-  outlier_probability_ = std::max(probability, channel == 0 ? 0 : outlier_probability_);
-
-  const State weights = (1 - probability) * std::min(1.0F, 2 / density.tail) / variance * gain;
-  mean_ += error * weights;
-  covariance_.noalias() -= weights.lazyProduct(gain.transpose());
-  if (channel == 1) {  // An outlier of frequency is a pulse, but one of voltage is a step.
-    mean_[voltage_state] += probability * error;
-    covariance_(voltage_state, voltage_state) +=
-        probability * (variance + (1 - probability) * square(error));
-    has_fault_ |= probability * std::abs(error) > max_switching_pu;
-  }
+  result.mean *= scale;
+  result.loadings *= scale;
+  return result;
 }
 
 void ResponseTrack::add_sample(const TrackSample& sample) {
-  advance_state();
   if (sample.is_valid) {
-    add_value(sample, 0);
-    add_value(sample, 1);
+    baseline_.add_sample(sample,
+                         {predict_response(sample.index, 0), predict_response(sample.index, 1)});
   } else {
-    has_fault_ = true;
+    baseline_.add_sample(sample);
+  }
+  const SampleIndex age = sample.index - onset_index_;
+  if (step_count_ > 0) {
+    const float error = baseline_.state.get_mean(TrackState::step_share);
+    steps_[step_count_ - 1].share += error;
+    baseline_.state.add_mean(TrackState::step_share, -error);
+  } else if (source_->hypothesis->is_short_circuit() && age > max_onset_lag) {
+    baseline_.score += std::log(age > CutOffContract::overdue_count ? 0 : fault_survival);
   }
 }
 
-double ResponseTrack::screen_event(const EventSource& source,
-                                   std::span<const TrackSample> samples) const {
-  const float size_score = compute_size_score(source);
-  const float size_mw = source.size.mean_mw;
-  double likelihood = 1;
-  float outlier_probability = outlier_probability_;
-  for (std::size_t row_index = 0; row_index < 2 * samples.size(); ++row_index) {
-    const int channel = row_index % 2;
-    const TrackSample& sample = samples[row_index / 2];
-    const SignatureRow& row = source.response->loss[row_index];
-    const float mean = row.mean + row.scale.get_value() * row.loadings[0] * size_score;
-    const float variance = square(sample.noise[channel]) +
-                           covariance_(level_state + channel, level_state + channel) +
-                           square(source.size.sigma_mw * mean) +
-                           square(size_mw * source.spread) *
-                               (square(row.residual.get_value()) +
-                                get_loadings(row).tail<factor_count - 1>().squaredNorm());
-    const float baseline =
-        mean_[level_state + channel] +
-        static_cast<float>(sample.index - samples.front().index + 1) * mean_[slope_state + channel];
-    if (sample.is_valid) {
-      const ErrorDensity density(sample.values[channel] - baseline - size_mw * mean, variance,
-                                 sample.roughness[channel], outlier_probability);
-      likelihood *= density.total * sample.noise[channel];
-      outlier_probability = density.outlier_probability;
-    }
+PowerEstimate ResponseTrack::get_size() const {
+  constexpr float min_variance = 1e-6F;
+  const TrackState& state = baseline_.state;
+  return {
+      source_->size.mean_mw * (1 + state.get_mean(0)),
+      std::abs(source_->size.mean_mw) * std::sqrt(std::max(state.get_variance(0), min_variance))};
+}
+
+float ResponseTrack::get_step_share() const {
+  float share = baseline_.state.get_mean(TrackState::earlier_share);
+  for (const Step& step : std::span(steps_).first(step_count_)) {
+    share += step.share;
   }
-  return source.log_prior + std::log(likelihood);
+  return share;
 }
 
 LossExplanation ResponseTrack::describe_loss() const {
-  const wire::Hypothesis& hypothesis = *source_->hypothesis;
-  const double size_mw = source_->size.mean_mw * (1 + mean_[0]);
+  const TrackState& state = baseline_.state;
+  const PowerEstimate size = get_size();
   const SignatureRow& surplus = source_->response->surplus;
-  State loadings = State::Zero();
-  loadings.segment<factor_count - 1>(1) = get_loadings(surplus).tail<factor_count - 1>();
-  const float surplus_variance = std::max(0.0F, loadings.dot(covariance_.lazyProduct(loadings))) +
+  const TrackState::Vector loadings = get_shape_loadings(surplus);
+  const float surplus_variance = std::max(0.0F, loadings.dot(state.compute_covariances(loadings))) +
                                  square(surplus.residual.get_value());
-  return {.unit = hypothesis.has_unit() ? std::optional(hypothesis.unit()) : std::nullopt,
+  return {.unit = source_->unit,
           .onset_index = onset_index_,
-          .size = {size_mw, source_->size.mean_mw * std::sqrt(std::max(covariance_(0, 0), 1e-6F))},
-          .surplus = {size_mw * (get_mean(surplus) + loadings.dot(mean_)),
-                      size_mw * std::sqrt(surplus_variance)},
-          .shed_share = outcome_ == EventOutcome::answered
-                            ? 1 + mean_[share_state] * source_->size.mean_mw / size_mw
-                            : 0,
-          .shed_index = outcome_index_,
-          .has_fault = has_fault_};
+          .size = size,
+          .surplus = {size.mean_mw *
+                          (compute_mean(surplus, size_score_) + loadings.dot(state.get_mean())),
+                      size.mean_mw * std::sqrt(surplus_variance)},
+          .shed_share = outcome_ == EventOutcome::answered ? std::max(0.0F, get_step_share()) : 0,
+          .shed_index = steps_[0].index,
+          .has_fault = baseline_.has_fault()};
 }
 
 }  // namespace zomara

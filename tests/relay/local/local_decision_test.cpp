@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -122,25 +121,13 @@ TEST_F(LocalFleet, OpensBetweenThePromisedShareAndTheReachBesideAFleet) {
 TEST_F(LocalFleet, RidesThroughShortCircuitsLineOpeningsAndSwitchedLoad) {
   std::vector<PlantEvent> events{LoadStep{BusId{3}, 5}, LoadStep{BusId{9}, -40}, LineSwitching{11},
                                  LineSwitching{6}};
-  for (const std::uint32_t bus : {7, 15, 23}) {
+  for (const std::uint32_t bus : {0, 1, 7, 15, 23}) {
     for (const double resistance_pu : {0.0, 0.28, 1.0}) {
       events.emplace_back(ShortCircuit{{BusId{bus}, FaultPhases::three_phase, resistance_pu}, 0.1});
     }
   }
-  // Resistive faults at these two buses are a known issue.
-  events.insert(events.end(), {ShortCircuit{{BusId{0}}, 0.1}, ShortCircuit{{BusId{1}}, 0.1}});
   for (std::size_t index = 0; index < events.size(); ++index) {
     EXPECT_EQ(std::ranges::max(run_event(events[index], 5s).positions_mw), 0) << "event " << index;
-  }
-}
-
-using KnownIssueLocalFleet = LocalFleet;
-
-TEST_F(KnownIssueLocalFleet, TakesAResistiveFaultAtTheLargestStationForATripAndItsShed) {
-  for (const std::uint32_t bus : {0, 1}) {
-    const Outcome outcome =
-        run_event(ShortCircuit{{BusId{bus}, FaultPhases::three_phase, 0.28}, 0.1}, 2s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::max(outcome.positions_mw), 0), "");
   }
 }
 
