@@ -23,3 +23,7 @@ keeps each feeder's last entry, and a lost load's table is found by binary searc
 **Cost.** Simultaneous exports take longer. One export still blocks the thread for about 0.5 s.
 
 **Tests.** `RequestQueueTest.ViewsAlternateWithTheReadsOfAllAccounts`, `IncidentScan.*`.
+
+**Later: status 429 after an export.** A log of 200,000 entries is about 25 MB, or 3 s of an account's read budget, so its console was
+refused for 2 s. A read now costs the shared budget at most a third of its burst, and its whole size only on its own route. Repeated
+exports of one route stay at 8 MB/s; an account that alternates large routes can now take 8 MB/s on each. Test: `LargeExport.*`.

@@ -12,6 +12,9 @@ namespace {
 
 /// Reads may run this far ahead of the rate limit.
 constexpr Duration max_read_burst = 1s;
+/// The rest of a large export's cost delays only its own route. Both logs can be exported in a row,
+/// and the account's other reads are still served.
+constexpr Duration max_shared_read_cost = max_read_burst / 3;
 
 /// Below the shortest timeout of any client.
 constexpr Duration max_read_deferral = 350ms;
@@ -244,13 +247,17 @@ HttpResponse ApiService::serve_read(const Route& route, const ApiRequest& reques
   if (!route.is_rate_limited && route.access != Access::anonymous) {
     return route.handle_read(request);
   }
-  MonotonicTime& budget_time = read_budget_times_[{request.account.name, route.method}];
-  const MonotonicTime start_time = std::max(budget_time, request.now.monotonic);
-  if (start_time > request.now.monotonic + max_read_burst) {
+  const MonotonicTime now = request.now.monotonic;
+  MonotonicTime& shared_time = read_budget_times_[{request.account.name, route.method}];
+  MonotonicTime& route_time = read_budget_times_[{request.account.name, route.path}];
+  if (std::max(shared_time, route_time) > now + max_read_burst) {
     throw ApiError(429, "rate_limited", "Reads exceed this coordinator's rate limit.");
   }
-  const auto charge_read = [&](std::size_t size) {
-    budget_time = start_time + from_seconds(static_cast<double>(size) / max_read_bytes_per_s);
+  const auto charge_read = [&, shared_start = std::max(shared_time, now),
+                            route_start = std::max(route_time, now)](std::size_t size) {
+    const Duration cost = from_seconds(static_cast<double>(size) / max_read_bytes_per_s);
+    shared_time = shared_start + std::min(cost, max_shared_read_cost);
+    route_time = route_start + cost;
   };
   charge_read(std::max(min_read_size, request.body.size()));  // In case the handler throws.
   HttpResponse response = route.handle_read(request);

@@ -92,7 +92,7 @@ class ApiService {
   std::map<int, std::uint64_t> response_counts_;
   std::optional<MonotonicTime> last_call_time_;
   MonotonicTime backlog_end_time_;
-  /// By account and method: when past reads will have been paid for at the rate limit.
+  /// By account, and method or path: when past reads will have been paid for at the rate limit.
   std::map<std::pair<std::string, std::string>, MonotonicTime> read_budget_times_;
 };
 

@@ -190,6 +190,26 @@ TEST_F(Service, RateLimitSparesViewsAndCommands) {
   EXPECT_EQ(send_request(make_read("/table")).status, 200);
 }
 
+TEST(LargeExport, DelaysOnlyTheNextExportOfItsRoute) {
+  Grid grid = load_grid();
+  grid.feeders[0].tariff.assign(3 * static_cast<std::size_t>(max_read_bytes_per_s), 'x');
+  ApiCluster cluster(std::move(grid));
+  cluster.open_breaker(FeederId{0});
+  cluster.advance_time(500ms);
+  cluster.close_breaker(FeederId{0});
+  cluster.advance_time(500ms);
+  const auto get_status = [&](const char* path) {
+    return cluster.send_request(ApiCluster::make_read(path)).status;
+  };
+  for (const char* path : {"/log.csv", "/closings.csv", "/alarms", "/log"}) {
+    EXPECT_EQ(get_status(path), 200) << path;
+  }
+  cluster.advance_time(1900ms);
+  EXPECT_EQ(get_status("/log.csv"), 429);
+  cluster.advance_time(200ms);
+  EXPECT_EQ(get_status("/log.csv"), 200);
+}
+
 TEST_F(Service, PendingCommandsAreBounded) {
   is_store_available = false;
   for (std::size_t index = 0; index < max_pending_command_count; ++index) {
