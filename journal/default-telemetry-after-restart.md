@@ -8,7 +8,8 @@
 - **Second case:** An independent model tester restarted the servers 4 s before the relays. With no measured load, the scan was accepted. Feeders
   without a measurement now count with their tabled load, if that is over a quarter of the total and the last scan is under 2 minutes old.
 - **Cost:** A true loss of half of the generation during such a restart is refused until relays measure, for at most 2 minutes.
-- **Limit:** Until the store is read, such a post is answered with 200, and the incident recorder sees it.
 - **Tests:** `RestartedCoordinatorIgnoresAScanThatCannotSupplyTheMeasuredLoad`, `RestartedCoordinatorIgnoresADefaultScanThatPrecedesTheRelays`.
-- **The limit stays,** and `KnownIssueDefaultScan` asserts it. Refusing every scan until the store is read would leave an incident during a
-  store outage with no unit telemetry.
+- **Third case:** Until the store was read, such a post was answered with 200, and the incident recorder saw it. Refusing every scan
+  until then would leave an incident during a store outage with no unit telemetry. A first scan is now refused if it is at most half of the
+  measured load. With over half of the load on unmetered sources, a coordinator thus refuses true scans until it has read the store.
+  Test: `DefaultScanIsRefusedBeforeTheStoreIsRead`.

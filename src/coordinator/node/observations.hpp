@@ -48,7 +48,7 @@ struct Observations {
 
   /// `add_telemetry` ignores such a scan.
   bool contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry) const {
-    return units.contradicts_load(now, telemetry, estimate_load_mw(now));
+    return units.contradicts_load(now, telemetry, estimate_load_mw(now), !replica.is_loaded());
   }
 
   /// Call after each store response.

@@ -141,7 +141,7 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
 }
 
 bool UnitTracker::contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry,
-                                   double load_mw) const {
+                                   double load_mw, bool awaits_history) const {
   double output_mw = 0;
   for (int unit = 0; unit < std::min(telemetry.is_online_size(), telemetry.output_mw_size());
        ++unit) {
@@ -149,6 +149,9 @@ bool UnitTracker::contradicts_load(GridTime now, const wire::UnitTelemetry& tele
   }
   if (load_mw <= 0 || output_mw <= 0) {
     return load_mw > 0;
+  }
+  if (awaits_history && unmetered_mw_.empty()) {
+    return output_mw <= min_supply_share * load_mw;
   }
   // In a long gap, unmetered sources can replace most units.
   if (unmetered_mw_.empty() || now - state_.measured_time > max_scan_timeout) {

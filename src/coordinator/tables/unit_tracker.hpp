@@ -55,7 +55,9 @@ class UnitTracker {
 
   /// Whether `telemetry` shows too little generation for the `load_mw` that relays measure at
   /// `now`, as the default values of a restarting source do. After a true loss, the load falls too.
-  bool contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry, double load_mw) const;
+  /// If `awaits_history`, a first scan is judged as if every source were metered.
+  bool contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry, double load_mw,
+                        bool awaits_history = false) const;
 
   /// Call with the measured load after each scan that has become the state.
   void record_load(double load_mw);

@@ -394,16 +394,14 @@ TEST_F(Leadership, RestartWithAnEarlierClockDiscardsConfirmationsFromTheFuture) 
   EXPECT_EQ(corrected_state.log_confirmed_ns(), 0);
 }
 
-using KnownIssueDefaultScan = Leadership;
-
-TEST_F(KnownIssueDefaultScan, IsRefusedBeforeTheStoreIsRead) {
-  const auto is_scan_refused = [&](StoreLink link) {
+TEST_F(Leadership, DefaultScanIsRefusedBeforeTheStoreIsRead) {
+  const auto is_scan_refused = [&](StoreLink link, float other_mw = 0) {
     restart_all_nodes();
     set_store_links(link);
     run_for(2s);
     wire::UnitTelemetry scan;
     scan.set_measured_ns(to_nanoseconds(now.grid));
-    for (const float output_mw : {40.0F, 0.0F, 0.0F, 0.0F, 0.0F}) {
+    for (const float output_mw : {40.0F, other_mw, other_mw, 0.0F, 0.0F}) {
       scan.add_is_online(output_mw != 0);
       scan.add_output_mw(output_mw);
     }
@@ -412,7 +410,8 @@ TEST_F(KnownIssueDefaultScan, IsRefusedBeforeTheStoreIsRead) {
   };
   has_telemetry = false;
   EXPECT_TRUE(is_scan_refused(StoreLink::connected));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_scan_refused(StoreLink::loses_responses)), "");
+  EXPECT_TRUE(is_scan_refused(StoreLink::loses_responses));
+  EXPECT_FALSE(is_scan_refused(StoreLink::loses_responses, 20));
 }
 
 using KnownIssueFutureTable = Leadership;
