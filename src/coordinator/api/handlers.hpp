@@ -39,6 +39,9 @@ HttpResponse get_incident(const ApiRequest& request);
 /// Returns the incident that the path parameter "id" names, or throws status 404.
 const stored::Incident& get_requested_incident(const ApiRequest& request);
 
+/// For a backup trip whose feeder's own relay measured no load: its load in the table of that time.
+std::optional<double> estimate_lost_load_mw(const CommittedState& state, const LogEntry& entry);
+
 /// Returns the names of the fields of `record` that were lost with its relay.
 std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record);
 

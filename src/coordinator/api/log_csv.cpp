@@ -54,20 +54,23 @@ HttpResponse get_log_csv(const ApiRequest& request) {
   std::string text =
       "feeder,substation,tariff,customers,operation_count,opened_utc,committed_utc,cause,"
       "table_version,estimate_mw,load_mw,reporter,lost_fields,rule,unit,bound_mw,rank,preceding_mw,"
-      "unavailable_mw\r\n";
-  for (const auto& [record, committed_time, batch_number] :
-       request.get_synchronized_state().log.get_entries()) {
+      "unavailable_mw,estimated_load_mw\r\n";
+  const CommittedState& state = request.get_synchronized_state();
+  for (const LogEntry& entry : state.log.get_entries()) {
+    const wire::LogRecord& record = entry.record;
+    const std::optional<double> estimated_mw = estimate_lost_load_mw(state, entry);
     const std::array cells = {
         format_key_cells(grid, record),
         format_time_cell(to_grid_time(record.opened_ns())),
-        format_time_cell(committed_time),
+        format_time_cell(entry.committed_time),
         std::string(get_cause_name(record.cause())),
         format_number_cell(record.has_table_version(), record.table_version()),
         format_number_cell(record.has_estimate_mw(), round_value(record.estimate_mw())),
         format_number_cell(record.has_load_mw(), round_value(record.load_mw())),
         quote_spreadsheet_text(grid.feeders.at(record.reporter()).name),
         fmt::format("{}", fmt::join(list_lost_fields(record), " ")),
-        format_reason_cells(describe_reason(grid, record))};
+        format_reason_cells(describe_reason(grid, record)),
+        format_number_cell(estimated_mw.has_value(), estimated_mw.value_or(0))};
     text += fmt::format("{}\r\n", fmt::join(cells, ","));
   }
   return make_csv_response(request, std::move(text), "zomara-log.csv");

@@ -14,7 +14,7 @@
 namespace zomara::api {
 namespace {
 
-Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
+Json encode_log_entry(const Grid& grid, const CommittedState& state, const LogEntry& entry) {
   const wire::LogRecord& record = entry.record;
   const Feeder& feeder = grid.feeders.at(record.feeder());
   return {{"feeder", feeder.name},
@@ -28,6 +28,7 @@ Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
           {"table_version", encode_if(record.has_table_version(), record.table_version())},
           {"estimate_mw", encode_if(record.has_estimate_mw(), round_value(record.estimate_mw()))},
           {"load_mw", encode_if(record.has_load_mw(), round_value(record.load_mw()))},
+          {"estimated_load_mw", encode_optional(estimate_lost_load_mw(state, entry))},
           {"reason", encode_reason(grid, record)},
           {"reporter", grid.feeders.at(record.reporter()).name},
           {"lost_fields", list_lost_fields(record)}};
@@ -70,6 +71,14 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
 
 }  // namespace
 
+std::optional<double> estimate_lost_load_mw(const CommittedState& state, const LogEntry& entry) {
+  if (entry.record.has_load_mw() || !entry.record.has_command_ns()) {
+    return std::nullopt;
+  }
+  const std::optional<OpeningLoad> load = find_opening_load(state.tables, entry);
+  return load ? std::optional(round_value(load->mw)) : std::nullopt;
+}
+
 Json encode_reason(const Grid& grid, const wire::LogRecord& record) {
   const std::optional<ReportedReason> reason = describe_reason(grid, record);
   if (!reason) {
@@ -105,7 +114,7 @@ std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record) {
 HttpResponse list_log_entries(const ApiRequest& request) {
   const std::vector<LogEntry>& entries = request.get_synchronized_state().log.get_entries();
   Json page = encode_page(request, entries.size(), [&](std::size_t index) {
-    return encode_log_entry(request.grid, entries[index]);
+    return encode_log_entry(request.grid, request.coordinator.get_state(), entries[index]);
   });
   page["is_complete"] = request.get_summary().is_log_complete;
   page["unconfirmed_feeders"] = encode_feeders(
@@ -179,7 +188,7 @@ HttpResponse get_incident(const ApiRequest& request) {
   const stored::Incident& incident = get_requested_incident(request);
   const auto openings = list_incident_openings(request.coordinator.get_state().log, incident);
   const auto encode_opening = [&](const LogEntry* entry) {
-    return encode_log_entry(request.grid, *entry);
+    return encode_log_entry(request.grid, request.coordinator.get_state(), *entry);
   };
   return make_json_response(
       {{"incident", encode_incident(request, incident, list_log_confirmation_times(request))},

@@ -174,6 +174,11 @@ std::string format_load_history(const Json& history) {
 std::string format_log(const Json& page) {
   Json flat_page = page;
   flat_page["items"] = flatten_reasons(page.at("items"));
+  for (Json& item : flat_page["items"]) {
+    if (const Json estimate = item.value("estimated_load_mw", Json()); estimate.is_number()) {
+      item["load_mw"] = fmt::format("~{:.2f}", estimate.get<double>());
+    }
+  }
   return format_page(flat_page,
                      {"opened_s", "feeder", "operation_count", "cause", "table_version",
                       "estimate_mw", "load_mw", "rule", "unit", "bound_mw", "rank", "lost_fields"},

@@ -143,6 +143,19 @@ TEST_F(Handlers, LogNamesTheFieldsThatWereLost) {
   EXPECT_EQ(log["items"][1]["lost_fields"], Json::array());
 }
 
+TEST_F(Handlers, BackupTripForACrashedRelayHasTheTabledLoad) {
+  wire::LogRecord& record = open_breaker(FeederId{0});
+  record.set_reporter(1);
+  record.clear_load_mw();
+  open_breaker(FeederId{1});
+  advance_time(500ms);
+  const Json items = read_json("/log")["items"];
+  EXPECT_EQ(items[0]["estimated_load_mw"], 1.35);
+  EXPECT_EQ(items[0]["lost_fields"], Json({"load_mw"}));
+  EXPECT_TRUE(items[1]["estimated_load_mw"].is_null());
+  EXPECT_THAT(send_request(make_read("/log.csv")).body, HasSubstr(",1.35\r\n"));
+}
+
 TEST_F(Handlers, CsvKeepsNamesAsText) {
   grid.feeders[0].name = "=1+1";
   grid.feeders[0].tariff = "a,\"b\"";

@@ -13,6 +13,8 @@ function renderUnlessLost(field: keyof LogEntry, renderCell: Column<LogEntry>["r
   return (entry: LogEntry) => (entry.lost_fields.includes(field) ? lostBadge : renderCell(entry));
 }
 
+const renderMeasuredLoad = renderUnlessLost("load_mw", (entry) => formatNumber(entry.load_mw, 2));
+
 const logTable: TableProps<LogEntry> = {
   getKey: (entry) => `${entry.feeder}/${entry.operation_count}`,
   emptyText: "No breaker has opened.",
@@ -35,7 +37,10 @@ const logTable: TableProps<LogEntry> = {
     {
       title: "MW",
       isNumeric: true,
-      renderCell: renderUnlessLost("load_mw", (entry) => formatNumber(entry.load_mw, 2)),
+      renderCell: (entry) =>
+        typeof entry.estimated_load_mw === "number"
+          ? `~${formatNumber(entry.estimated_load_mw, 2)}`
+          : renderMeasuredLoad(entry),
     },
     {
       title: "Estimate MW",
