@@ -90,6 +90,10 @@ void Replica::submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>&
   for (const wire::EventCursor& cursor : std::exchange(proposed_cursors_, {})) {
     merge_cursor(cursor, *head.mutable_event_cursors());
   }
+  // A cursor from before a correction of the clock would cover the events that follow.
+  for (wire::EventCursor& cursor : *head.mutable_event_cursors()) {
+    cursor.set_write_ns(std::min(cursor.write_ns(), head.submitted_ns()));
+  }
   if (!is_leading_) {
     head.set_term(head.term() + 1);
     head.set_leader(index_);

@@ -394,6 +394,18 @@ TEST_F(Leadership, RestartWithAnEarlierClockDiscardsConfirmationsFromTheFuture) 
   EXPECT_EQ(corrected_state.log_confirmed_ns(), 0);
 }
 
+TEST_F(Leadership, EventCursorIsNeverAheadOfACorrectedClock) {
+  const GridTime write_time = get_leader().find_write_time().value();
+  CoordinatorOutput output;
+  get_leader().advance_event_cursor("ems", write_time, output);
+  run_for(2s);
+  EXPECT_EQ(get_follower().find_event_cursor("ems"), write_time);
+  now.grid -= 1h;
+  restart_all_nodes();
+  run_for(10s);
+  EXPECT_LT(get_follower().find_event_cursor("ems").value(), now.grid);
+}
+
 TEST_F(Leadership, DefaultScanIsRefusedBeforeTheStoreIsRead) {
   const auto is_scan_refused = [&](StoreLink link, float other_mw = 0) {
     restart_all_nodes();
