@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "common/bus/layout.hpp"
+#include "common/protocol/island_summaries.hpp"
 #include "common/transport/scheduling.hpp"
 #include "common/transport/wait.hpp"
 
@@ -152,8 +153,7 @@ void Gateway::forward_broadcasts(Now now, ControlChannel& channel) const {
     // A summary without a live round opens nothing, so it can wait for the next sample.
     std::uint32_t wake_rank = 0;
     const auto check_round = [&](NodeId, const wire::Message& message) {
-      const wire::ShedRound& round = message.incident_summary().round();
-      wake_rank = now.grid < to_grid_time(round.expiry_ns()) ? round.rank() : 0;
+      wake_rank = get_live_rank(message.incident_summary(), to_nanoseconds(now.grid));
     };
     return sender.role == Role::concentrator &&
            ControlChannel::deliver_payload(check_round, sender, payload) &&

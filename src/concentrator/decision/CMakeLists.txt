@@ -1,1 +1,1 @@
-zomara_add_library(fleet_decision PUBLIC zomara::deficit)
+zomara_add_library(fleet_decision PUBLIC zomara::islands)

@@ -205,11 +205,14 @@ SampleIndex CutPlanner::get_first_index() const {
 
 std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
                                                             const DeficitEstimator& estimator,
-                                                            const ShedLedger& ledger) {
+                                                            const ShedLedger& ledger,
+                                                            const std::vector<bool>& has_feeder) {
   const GridTime onset = to_sample_time(incident_.last_index);
   const GridTime order_time = now - onset < order_hold_time ? onset : now;
   const std::uint64_t order_id = get_active_order(estimator.get_header(), order_time).order_id();
-  const std::vector<LedgerEntry> entries = ledger.list_entries(now, order_id, get_first_index());
+  std::vector<LedgerEntry> entries = ledger.list_entries(now, order_id, get_first_index());
+  std::erase_if(entries,
+                [&](const LedgerEntry& entry) { return !has_feeder[to_index(entry.feeder)]; });
   CutRequest request = request_deficit(estimator, entries);
   const CutProgress progress = sum_progress(entries, request.reach_mw);
   unread_load_ = sum_unread_load(entries, request.reach_mw);

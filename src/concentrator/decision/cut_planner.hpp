@@ -22,8 +22,10 @@ class CutPlanner {
   bool has_new_loss(const DeficitEstimator& estimator) const;
 
   /// Returns a summary whose round lacks its times, or nothing if no further feeder should open.
+  /// `has_feeder` selects those of the island.
   std::optional<wire::IncidentSummary> plan_round(GridTime now, const DeficitEstimator& estimator,
-                                                  const ShedLedger& ledger);
+                                                  const ShedLedger& ledger,
+                                                  const std::vector<bool>& has_feeder);
 
   /// As of the last `plan_round`.
   const UnreadLoad& get_unread_load() const { return unread_load_; }

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "common/protocol/island_summaries.hpp"
 #include "common/protocol/meter_reading.hpp"
 #include "common/protocol/routing.hpp"
 
@@ -48,8 +49,7 @@ FleetMonitor::FleetMonitor(const Grid& grid, const SystemOptions& options, std::
       merger_(grid, options),
       ledger_(grid, options),
       frames_(grid),
-      estimator_(grid, options),
-      planner_(options) {
+      islands_(grid, options) {
   peer_ids_ = list_node_ids(Role::concentrator, concentrator_count);
   peer_ids_.erase(peer_ids_.begin() + index);
   for (const SubstationId id :
@@ -71,7 +71,7 @@ void FleetMonitor::set_model(wire::GridModel model) {
     entry.set_turbine_time_s(static_cast<float>(unit.turbine_time_s));
   }
   model.mutable_bus_load_mw()->Resize(static_cast<int>(grid_->buses.size()), 0);
-  estimator_.set_model(model);
+  islands_.set_model(std::move(model));
 }
 
 void FleetMonitor::handle_slice(GridTime now,
@@ -81,9 +81,7 @@ void FleetMonitor::handle_slice(GridTime now,
     return;
   }
   ledger_.add_rows(slice);
-  if (header.orders_size() > 0 && header.planned_ns() > estimator_.get_header().planned_ns()) {
-    estimator_.set_header(header);
-  }
+  islands_.set_header(header);
 }
 
 void FleetMonitor::handle_report(GridTime /*now*/, const Report& report, bool has_sensor_alarm) {
@@ -128,7 +126,7 @@ bool FleetMonitor::handle_update(GridTime now, std::uint32_t sender, const wire:
       frames_.add_meter_reading(now, UnitId{meter.unit()}, meter.reading());
     }
   }
-  if (update.has_summary() && adopt_round(now, update.summary())) {
+  if (update.has_summary() && islands_.adopt_rounds(now, update.summary(), ledger_)) {
     send_summary(now, outbox);
   }
   advance_decision(now, outbox);
@@ -204,11 +202,11 @@ bool FleetMonitor::has_turn(GridTime now) const {
                  ? 1
                  : 0;
   }
-  return estimator_.get_newest_index() % count == own_turn;
+  return islands_.get_newest_index() % count == own_turn;
 }
 
 void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
-  if (!estimator_.is_ready() || !ledger_.has_all_rows()) {
+  if (!islands_.is_ready() || !ledger_.has_all_rows()) {
     return;
   }
   bool has_new_frame = false;
@@ -216,61 +214,40 @@ void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
     if (now - std::exchange(frame_time_, now) > max_frame_gap) {
       peers_[index_].history_start = now;
     }
-    estimator_.add_frame(std::move(*frame));
+    islands_.add_frame(std::move(*frame));
     has_new_frame = true;
   }
-  if (!has_new_frame || !estimator_.has_samples()) {
+  if (!has_new_frame) {
     return;
   }
-  planner_.update_incident(estimator_);
-  const bool is_adaptive =
-      options_.scheme == Scheme::adaptive && !options_.naive_independent_shares;
-  if (!is_adaptive || !can_decide(now) || !planner_.is_disturbed(estimator_)) {
-    return estimator_.set_unread_load({});
-  }
-  std::optional<wire::IncidentSummary> summary = planner_.plan_round(now, estimator_, ledger_);
-  estimator_.set_unread_load(planner_.get_unread_load());
-  // The first round for a loss waits for nothing.
-  if (summary && (planner_.has_new_loss(estimator_) || has_turn(now))) {
-    summary->mutable_round()->set_issued_ns(to_nanoseconds(now));
-    summary->mutable_round()->set_expiry_ns(
-        to_nanoseconds(now + frames_.get_latency() + round_lifetime));
-    if (adopt_round(now, *summary)) {
-      send_summary(now, outbox);
+  const bool may_decide =
+      options_.scheme == Scheme::adaptive && !options_.naive_independent_shares && can_decide(now);
+  bool has_new_round = false;
+  for (const auto& island : islands_.get_monitors()) {
+    std::optional<wire::IncidentSummary> summary = island->plan_round(now, ledger_, may_decide);
+    // The first round for a loss waits for nothing.
+    if (summary && (island->has_new_loss() || has_turn(now))) {
+      summary->mutable_round()->set_issued_ns(to_nanoseconds(now));
+      summary->mutable_round()->set_expiry_ns(
+          to_nanoseconds(now + frames_.get_latency() + round_lifetime));
+      has_new_round |= island->adopt_round(now, *summary, ledger_);
     }
   }
-}
-
-/// Returns whether `summary` has a round that covers more than the present one.
-bool FleetMonitor::adopt_round(GridTime now, const wire::IncidentSummary& summary) {
-  const wire::ShedRound& round = summary.round();
-  const wire::ShedRound& current = summary_.round();
-  const GridTime expiry = to_grid_time(round.expiry_ns());
-  if (expiry <= now || expiry > now + 1s || round.issued_ns() < 0 ||
-      round.issued_ns() > round.expiry_ns() || round.onset_ns() < 0) {
-    return false;
+  if (has_new_round) {
+    send_summary(now, outbox);
   }
-  ledger_.add_round(now, summary);
-  if (now < to_grid_time(current.expiry_ns()) &&
-      (round.order_id() != current.order_id() ||
-       std::pair(round.rank(), round.issued_ns()) <=
-           std::pair(current.rank(), current.issued_ns()))) {
-    return false;
-  }
-  summary_ = summary;
-  return true;
 }
 
 void FleetMonitor::send_summary(GridTime now, Outbox& outbox) {
   summary_start_ = summary_start_.value_or(now);
-  summary_.set_sent_ns(to_nanoseconds(now));
-  summary_.set_deviation_hz(estimator_.get_trace().get_lowest_deviation_hz());
+  summary_time_ = now;
   auto message = std::make_shared<wire::Message>();
-  *message->mutable_incident_summary() = summary_;
+  wire::IncidentSummary& summary = *message->mutable_incident_summary() = islands_.make_summary();
+  set_sent_time(to_nanoseconds(now), summary);
   send_to_each(relay_ids_, message, outbox);
-  if (now < to_grid_time(summary_.round().expiry_ns())) {
+  if (get_live_rank(summary, to_nanoseconds(now)) > 0) {
     wire::FactUpdate update;
-    *update.mutable_summary() = summary_;
+    *update.mutable_summary() = summary;
     send_update(now, std::move(update), outbox);
   }
 }
@@ -278,20 +255,24 @@ void FleetMonitor::send_summary(GridTime now, Outbox& outbox) {
 void FleetMonitor::handle_timer(GridTime now, Outbox& outbox) {
   send_facts(now, outbox);
   advance_decision(now, outbox);
-  const Duration summary_age = now - to_grid_time(summary_.sent_ns());
+  const Duration summary_age = now - summary_time_;
   if (summary_age > 2 * ShedSchedule::summary_period) {
     summary_start_.reset();
   }
   ledger_.set_summary_start(summary_start_);
   // A summary stops its relays from deciding alone, so it is sent only while the fleet can decide.
-  const bool has_round = now < to_grid_time(summary_.round().expiry_ns());
-  if (has_round ? summary_age >= repeat_period
-                : summary_age >= ShedSchedule::summary_period && estimator_.has_samples() &&
-                      has_whole_view(now) &&
-                      (planner_.is_disturbed(estimator_) ||
-                       now - to_grid_time(summary_.round().issued_ns()) <
-                           ShedSchedule::incident_count * sample_period ||
-                       now - low_reading_time_ < low_reading_hold_time)) {
+  const auto is_due = [&](const std::unique_ptr<IslandMonitor>& island) {
+    const wire::ShedRound& round = island->get_round();
+    if (now < to_grid_time(round.expiry_ns())) {
+      return summary_age >= repeat_period;
+    }
+    return summary_age >= ShedSchedule::summary_period && island->get_estimator().has_samples() &&
+           has_whole_view(now) &&
+           (island->is_disturbed() ||
+            now - to_grid_time(round.issued_ns()) < ShedSchedule::incident_count * sample_period ||
+            now - low_reading_time_ < low_reading_hold_time);
+  };
+  if (std::ranges::any_of(islands_.get_monitors(), is_due)) {
     send_summary(now, outbox);
   }
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/protocol/outbox.hpp"
-#include "concentrator/decision/cut_planner.hpp"
+#include "concentrator/decision/island_set.hpp"
 #include "concentrator/facts/report_merger.hpp"
 
 namespace zomara {
@@ -31,9 +31,9 @@ class FleetMonitor {
   void handle_timer(GridTime now, Outbox& outbox);
 
   /// Whether the frequency of `bus` contradicts the other buses.
-  bool is_bus_excluded(BusId bus) const {
-    return estimator_.get_trace().is_excluded(to_index(bus));
-  }
+  bool is_bus_excluded(BusId bus) const { return islands_.is_bus_excluded(bus); }
+
+  std::size_t get_island_count() const { return islands_.get_monitors().size(); }
 
  private:
   struct Peer {
@@ -49,7 +49,6 @@ class FleetMonitor {
   bool can_decide(GridTime now) const;
   bool has_turn(GridTime now) const;
   void advance_decision(GridTime now, Outbox& outbox);
-  bool adopt_round(GridTime now, const wire::IncidentSummary& summary);
   void send_summary(GridTime now, Outbox& outbox);
 
   const Grid* grid_;
@@ -62,9 +61,8 @@ class FleetMonitor {
   std::vector<wire::ForwardedMeterReading> unsent_meter_readings_;
   ShedLedger ledger_;
   FrameBuilder frames_;
-  DeficitEstimator estimator_;
-  CutPlanner planner_;
-  wire::IncidentSummary summary_;
+  IslandSet islands_;
+  GridTime summary_time_;
   std::optional<GridTime> summary_start_;
   GridTime frame_time_ = distant_past;  ///< When the newest frame was taken.
   GridTime low_reading_time_ = distant_past;

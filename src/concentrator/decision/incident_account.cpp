@@ -68,6 +68,12 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
                                Tally& tally) const {
   const PowerStep& step = estimator.get_steps()[step_index];
   double mw = step.size.mean_mw;
+  // An island's surplus offsets its later losses.
+  if (step.kind == Kind::split) {
+    add_loss(step.first_index - 1, step.first_index, mw, tally);
+    tally.trip_variance += std::pow(step.size.sigma_mw, 2);
+    return;
+  }
   const bool is_significant = std::abs(mw) > significant_sigmas * step.size.sigma_mw;
   if (step.kind == Kind::unread && mw > 0 && tally.incident.phase == Phase::shedding) {
     const double uncut_mw = std::min(mw, tally.load_error_mw - tally.uncut_mw);

@@ -82,6 +82,7 @@ void BalanceRecorder::estimate_loads(GridFrame& frame, BalanceSample& sample) {
       std::hypot(bus_noise_share * sample.loads_mw.norm(),
                  timing_error_share * (sampled_loads_mw_[1] - sampled_loads_mw_[0]).sum(),
                  timing_error_share * (sampled_loads_mw_[2] - sampled_loads_mw_[1]).sum());
+  sample.bus_tabled_mw = tabled_mw;
   sample.tabled_mw = tabled_mw.sum();
   sample.load_error_mw = exponent_sigma * std::abs(unmeasured_relief_mw);
   sampled_loads_mw_.pop_front();

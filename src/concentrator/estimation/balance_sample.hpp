@@ -36,7 +36,8 @@ struct BalanceSample {
   Eigen::VectorXd angles_rad;  ///< From an arbitrary start.
   Eigen::VectorXd loads_mw;
   std::vector<float> deviations_hz;
-  std::vector<bool> is_missing;  ///< The bus has no reading.
+  Eigen::VectorXd bus_tabled_mw;  ///< The parts of `tabled_mw`.
+  std::vector<bool> is_missing;   ///< The bus has no reading.
   std::vector<UnitValues> units;
   double tabled_mw = 0;      ///< The closed feeders, at nominal voltage and frequency.
   double load_noise_mw = 0;  ///< The standard error of the total load at this sample alone.

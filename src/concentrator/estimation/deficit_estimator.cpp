@@ -176,6 +176,45 @@ void DeficitEstimator::set_unread_load(const UnreadLoad& load) {
   fitter_.set_unread_load(newest + 1, load);
 }
 
+void DeficitEstimator::continue_from(const DeficitEstimator& parent,
+                                     std::vector<GridFrame> frames) {
+  const auto copy_units = [&] {
+    for (std::size_t unit = 0; unit < grid_->units.size(); ++unit) {
+      if (states_.get_states()[unit].is_online && parent.states_.get_states()[unit].is_online) {
+        recorder_.get_units().copy_unit(parent.recorder_.get_units(), unit);
+      }
+    }
+  };
+  copy_units();
+  for (GridFrame& frame : frames) {
+    const bool is_upset = std::ranges::any_of(parent.steps_, [&](const PowerStep& step) {
+      return (step.kind == Kind::fault || step.kind == Kind::cleared) &&
+             step.first_index <= frame.buses.index && frame.buses.index <= step.last_index + 1;
+    });
+    recorder_.add_frame(std::move(frame), is_upset);
+  }
+  // The parent's findings had the whole context, so they replace any of the frames alone.
+  copy_units();
+  for (const TrippedUnit& trip : parent.trips_) {
+    swing_model_->set_trip(trip.unit, trip.index);
+  }
+}
+
+void DeficitEstimator::add_split(SampleIndex onset_index, PowerEstimate deficit) {
+  if (!has_samples()) {
+    return;
+  }
+  // No earlier sample balances, because the tie lines were closed.
+  steps_.push_back({.kind = Kind::split,
+                    .before_index = recorder_.get_history().front().index - 1,
+                    .first_index = onset_index,
+                    .last_index = get_newest_index() - 1,
+                    .size = deficit,
+                    .may_return = false,
+                    .is_final = true});
+  fit_steps();
+}
+
 void DeficitEstimator::add_frame(GridFrame frame) {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex newest = frame.buses.index;
@@ -235,7 +274,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
     PowerStep& step = steps_.back();
     const SampleIndex age = newest - step.last_index;
     if (age > 0 && age <= location_count && !step.has_certain_trip && step.kind != Kind::gap &&
-        step.kind != Kind::unread) {
+        step.kind != Kind::split && step.kind != Kind::unread) {
       classify_step(step);
       fit_steps();
     }

@@ -20,6 +20,18 @@ class DeficitEstimator {
   bool is_ready() const { return swing_model_.has_value(); }
 
   void add_frame(GridFrame frame);
+
+  /// Starts with `frames`, in which nothing is detected, and with what `parent` knows of the units
+  /// of this island. `parent` has had the same frames of a grid that was split or has rejoined.
+  void continue_from(const DeficitEstimator& parent, std::vector<GridFrame> frames);
+
+  /// The island began at `onset_index` with `deficit`, which includes every earlier event.
+  void add_split(SampleIndex onset_index, PowerEstimate deficit);
+
+  /// The sum of the steps that ended at most a fault's duration before sample `index`, or later.
+  PowerEstimate sum_recent_steps(SampleIndex index) const;
+
+  BalanceContext get_context() const { return recorder_.get_context(); }
   bool has_samples() const { return !recorder_.get_history().empty(); }
 
   /// `load` applies to the next sample.
@@ -100,7 +112,6 @@ class DeficitEstimator {
   SampleIndex find_trip_index(std::uint32_t unit) const;
   void check_claims();
   bool is_claim_confirmed(const TripClaim& claim) const;
-  PowerEstimate sum_recent_steps(SampleIndex index) const;
   void find_candidates(PowerStep& step, const BusResiduals& residuals);
   SampleIndex find_flow_end(const PowerStep& step) const;
   void assume_trips(PowerStep& step, unsigned mask);

@@ -14,6 +14,7 @@ struct PowerStep {
     located,    ///< The flows show it at one bus, with no Mvar.
     fault,      ///< A fault is in progress, so it has no size.
     cleared,    ///< The net change from before a fault until after its clearing.
+    split,      ///< The deficit with which an island began.
     gap,        ///< The net change across missing samples.
     unread  ///< It has no jump, and sums what openings that nobody has measured change after it.
   };

@@ -34,6 +34,11 @@ class UnitSources {
   /// Starts the units that `states` shows online, and checks each meter against its output.
   void apply_telemetry(const UnitStates& states, BalanceHistory& history, const Grid& grid);
 
+  void copy_unit(const UnitSources& other, std::size_t unit) {
+    units_[unit] = other.units_[unit];
+    ++revision_;
+  }
+
   /// No value undoes a trip.
   void set_trip(std::size_t unit, std::optional<SampleIndex> index);
 

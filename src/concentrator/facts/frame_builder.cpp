@@ -178,7 +178,7 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
       }
     }
     if (reread.mw != 0) {
-      frame.rereads.push_back(reread);
+      frame.rereads.emplace_back(reread).bus = substation.bus;
     }
     if (slot.index - ledger.get_last_opening_index() > ShedSchedule::incident_count) {
       state.offset_mw -= state.offset_mw / offset_fade_count;

@@ -15,6 +15,7 @@ struct Reread {
   SampleIndex gap_index = 0;  ///< The last sample before the substation fell silent.
   SampleIndex index = 0;
   double mw = 0;  ///< Positive for openings.
+  BusId bus{};
 };
 
 struct MeterSample {

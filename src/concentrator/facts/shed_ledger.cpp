@@ -157,7 +157,8 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
   }
 }
 
-void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary) {
+void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary,
+                           const std::vector<bool>& has_feeder) {
   const wire::ShedRound& round = summary.round();
   std::vector<std::uint32_t> excluded(summary.excluded_feeders_size());
   std::partial_sum(summary.excluded_feeders().begin(), summary.excluded_feeders().end(),
@@ -165,7 +166,8 @@ void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary) {
   for (std::uint32_t index = 0; index < feeders_.size(); ++index) {
     FeederRecord& record = feeders_[index];
     const std::uint32_t rank = find_rank(record, round.order_id());
-    if (rank == 0 || rank > round.rank() || record.opening_index) {
+    if (rank == 0 || rank > round.rank() || record.opening_index ||
+        (!has_feeder.empty() && !has_feeder[index])) {
       continue;
     }
     record.passed_index = record.passed_index.value_or(to_sample_index(now));

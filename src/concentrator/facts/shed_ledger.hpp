@@ -48,8 +48,10 @@ class ShedLedger {
   void add_rows(const std::shared_ptr<const wire::TableSlice>& slice);
   void add_reading(GridTime now, const wire::SubstationReading& reading);
 
-  /// Any concentrator has sent `summary`, whose round has not expired.
-  void add_round(GridTime now, const wire::IncidentSummary& summary);
+  /// Any concentrator has sent `summary`, whose round has not expired. `has_feeder` selects those
+  /// of its island, or is empty for the whole grid.
+  void add_round(GridTime now, const wire::IncidentSummary& summary,
+                 const std::vector<bool>& has_feeder = {});
 
   /// Summaries have been sent without a gap since `time`, or are not being sent.
   void set_summary_start(std::optional<GridTime> time) { summary_start_ = time; }

@@ -163,7 +163,7 @@ void IslandDetector::annotate_summaries(std::span<OutgoingMessage> messages) con
   std::shared_ptr<const wire::Message> original;
   std::shared_ptr<const wire::Message> annotated;
   for (auto& [destination, message] : messages) {
-    if (message->has_incident_summary() &&
+    if (message->has_incident_summary() && message->incident_summary().islands().empty() &&
         (is_split_ || message->incident_summary().deviation_hz() >= min_normal_deviation_hz_)) {
       if (message != original) {
         original = message;

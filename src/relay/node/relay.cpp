@@ -8,6 +8,7 @@
 #include "common/core/frame_timing.hpp"
 #include "common/core/prefetch.hpp"
 #include "common/core/steady_monitor.hpp"
+#include "common/protocol/island_summaries.hpp"
 #include "relay/decision/protection.hpp"
 #include "relay/log/event_log.hpp"
 #include "relay/node/load_filter.hpp"
@@ -206,7 +207,12 @@ class Relay::Implementation {
       case wire::Message::kIncidentSummary:
         if (!pause_detector_.is_draining(now)) {
           ProtectionOutput decision;
-          protection_.handle_summary(now, sender.index, message.incident_summary(), decision);
+          protection_.handle_summary(now, sender.index,
+                                     get_island_summary(message.incident_summary(),
+                                                        config_.substation_feeders.empty()
+                                                            ? config_.feeder
+                                                            : config_.substation_feeders.front()),
+                                     decision);
           apply_decision(now, decision, output);
           pass_on_message(now,
                           {sender == concentrators_[0] ? 0U : 1U,

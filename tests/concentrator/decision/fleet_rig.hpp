@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "common/protocol/island_summaries.hpp"
 #include "concentrator/decision/fleet_monitor.hpp"
 #include "sim/plant/plant.hpp"
 #include "sim/scenario/plant_schedule.hpp"
@@ -63,6 +64,7 @@ class FleetRig {
     return judge_shed(scenario_, record_);
   }
 
+  const FleetMonitor& get_monitor() const { return monitor_; }
   const RunRecord& get_record() const { return record_; }
 
  private:
@@ -192,12 +194,24 @@ class FleetRig {
 
   void follow_rounds(GridTime now, const Outbox& outbox, const std::vector<bool>& is_failed) {
     const auto message = std::ranges::find_if(outbox, [now](const OutgoingMessage& outgoing) {
-      return now < to_grid_time(outgoing.message->incident_summary().round().expiry_ns());
+      return get_live_rank(outgoing.message->incident_summary(), to_nanoseconds(now)) > 0;
     });
     if (message == outbox.end()) {
       return;
     }
-    const wire::IncidentSummary& summary = message->message->incident_summary();
+    const wire::IncidentSummary& whole = message->message->incident_summary();
+    follow_round(now, whole, whole, is_failed);
+    for (const wire::IncidentSummary& island : whole.islands()) {
+      follow_round(now, whole, island, is_failed);
+    }
+  }
+
+  /// `summary` is the part of `whole` for one island.
+  void follow_round(GridTime now, const wire::IncidentSummary& whole,
+                    const wire::IncidentSummary& summary, const std::vector<bool>& is_failed) {
+    if (now >= to_grid_time(summary.round().expiry_ns())) {
+      return;
+    }
     std::vector<std::uint32_t> excluded(summary.excluded_feeders_size());
     std::partial_sum(summary.excluded_feeders().begin(), summary.excluded_feeders().end(),
                      excluded.begin());
@@ -207,7 +221,8 @@ class FleetRig {
           scenario_.options.backup_trip
               ? std::ranges::any_of(grid_[grid_[feeder].substation].feeders, is_running)
               : is_running(feeder);
-      if (has_relay && grid_[feeder].is_sheddable && plant_.get_feeder_mw(feeder) > 0 &&
+      if (&get_island_summary(whole, grid_[grid_[feeder].substation].feeders.front()) == &summary &&
+          has_relay && grid_[feeder].is_sheddable && plant_.get_feeder_mw(feeder) > 0 &&
           !is_open(feeder) && now - command_times_[to_index(feeder)] > 10s &&
           !std::ranges::binary_search(excluded, to_index(feeder))) {
         command_times_[to_index(feeder)] = now;

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/core/ids.hpp"
+#include "common/protocol/incident.pb.h"
+
+// A host passes on only the newest summary of each concentrator, so one summary holds every island.
+// A substation is named by its first feeder.
+namespace zomara {
+
+/// `substations` ascend.
+void add_island_summary(wire::IncidentSummary island, std::span<const std::uint32_t> substations,
+                        wire::IncidentSummary& summary);
+
+/// `island` is an entry of a summary's `islands`.
+std::vector<std::uint32_t> list_island_substations(const wire::IncidentSummary& island);
+
+/// Returns the part of `summary` that describes the island of the substation.
+const wire::IncidentSummary& get_island_summary(const wire::IncidentSummary& summary,
+                                                FeederId first_feeder);
+
+/// Also sets the time of each island's part.
+void set_sent_time(std::int64_t sent_ns, wire::IncidentSummary& summary);
+
+/// The highest rank of a round of any island that expires after `now_ns`, or 0.
+std::uint32_t get_live_rank(const wire::IncidentSummary& summary, std::int64_t now_ns);
+
+}  // namespace zomara

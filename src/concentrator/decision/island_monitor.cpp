@@ -1,0 +1,99 @@
+#include "concentrator/decision/island_monitor.hpp"
+
+namespace zomara {
+namespace {
+
+/// In MW s/Hz. A machine of 100 kVA has more.
+constexpr double min_inertia = 0.01;
+
+}  // namespace
+
+IslandMonitor::IslandMonitor(const Grid& whole, const SystemOptions& options,
+                             std::vector<std::size_t> buses)
+    : grid_(whole, std::move(buses)), estimator_(grid_.get_grid(), options), planner_(options) {
+  for (const Feeder& feeder : whole.feeders) {
+    has_feeder_.push_back(grid_.find_bus(feeder.bus).has_value());
+  }
+  for (const Substation& substation : whole.substations) {
+    if (grid_.find_bus(substation.bus) && !substation.feeders.empty()) {
+      substations_.push_back(to_index(substation.feeders.front()));
+    }
+  }
+  std::ranges::sort(substations_);
+}
+
+void IslandMonitor::set_model(const wire::GridModel& model) {
+  const wire::GridModel own_model = grid_.restrict_model(model);
+  open_lines_.assign(own_model.open_lines().begin(), own_model.open_lines().end());
+  estimator_.set_model(own_model);
+}
+
+void IslandMonitor::set_header(const wire::TableHeader& header, const wire::GridModel& model,
+                               const GridFrame& frame) {
+  estimator_.set_header(grid_.restrict_header(header, model, frame));
+}
+
+void IslandMonitor::continue_from(const IslandMonitor& parent,
+                                  const std::deque<GridFrame>& frames) {
+  std::vector<GridFrame> own_frames;
+  own_frames.reserve(frames.size());
+  for (const GridFrame& frame : frames) {
+    own_frames.push_back(grid_.restrict_frame(frame));
+  }
+  estimator_.continue_from(parent.estimator_, std::move(own_frames));
+}
+
+std::optional<GridSplit> IslandMonitor::add_frame(const GridFrame& frame) {
+  const GridFrame own_frame = grid_.restrict_frame(frame);
+  estimator_.add_frame(own_frame);
+  return detector_.add_frame(own_frame, estimator_, open_lines_);
+}
+
+std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,
+                                                               const ShedLedger& ledger,
+                                                               bool may_decide) {
+  if (!estimator_.has_samples()) {
+    return std::nullopt;
+  }
+  planner_.update_incident(estimator_);
+  // An island with no machine is dead, and a shed cannot help it.
+  const bool has_machine =
+      estimator_.get_swing_model().get_inertia(estimator_.get_newest_index()) > min_inertia;
+  if (!may_decide || !has_machine || !planner_.is_disturbed(estimator_)) {
+    estimator_.set_unread_load({});
+    return std::nullopt;
+  }
+  std::optional<wire::IncidentSummary> summary =
+      planner_.plan_round(now, estimator_, ledger, has_feeder_);
+  estimator_.set_unread_load(planner_.get_unread_load());
+  return summary;
+}
+
+bool IslandMonitor::adopt_round(GridTime now, const wire::IncidentSummary& summary,
+                                ShedLedger& ledger) {
+  const wire::ShedRound& round = summary.round();
+  const wire::ShedRound& current = summary_.round();
+  const GridTime expiry = to_grid_time(round.expiry_ns());
+  if (expiry <= now || expiry > now + 1s || round.issued_ns() < 0 ||
+      round.issued_ns() > round.expiry_ns() || round.onset_ns() < 0) {
+    return false;
+  }
+  ledger.add_round(now, summary, has_feeder_);
+  if (now < to_grid_time(current.expiry_ns()) &&
+      (round.order_id() != current.order_id() ||
+       std::pair(round.rank(), round.issued_ns()) <=
+           std::pair(current.rank(), current.issued_ns()))) {
+    return false;
+  }
+  *summary_.mutable_round() = round;
+  *summary_.mutable_excluded_feeders() = summary.excluded_feeders();
+  return true;
+}
+
+wire::IncidentSummary IslandMonitor::make_summary() const {
+  wire::IncidentSummary summary = summary_;
+  summary.set_deviation_hz(estimator_.get_trace().get_lowest_deviation_hz());
+  return summary;
+}
+
+}  // namespace zomara

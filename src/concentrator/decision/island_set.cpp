@@ -1,0 +1,154 @@
+#include "concentrator/decision/island_set.hpp"
+
+#include <numeric>
+
+#include "common/protocol/island_summaries.hpp"
+#include "common/protocol/outbox.hpp"
+
+namespace zomara {
+namespace {
+
+/// Each costs an estimator and a part of the summary.
+constexpr std::size_t max_island_count = 8;
+
+/// The rest of a datagram holds the times of the islands and the update that forwards them.
+constexpr std::size_t max_summary_size = max_message_size - 16 * max_island_count - 32;
+
+float get_deviation_hz(const IslandMonitor& island, BusId bus, SampleIndex index) {
+  const FleetFrame* frame = island.get_estimator().get_trace().find_frame(index);
+  return frame == nullptr ? NAN : frame->deviations_hz[island.get_grid().find_bus(bus).value()];
+}
+
+}  // namespace
+
+IslandSet::IslandSet(const Grid& grid, const SystemOptions& options)
+    : grid_(&grid), options_(options) {
+  std::vector<std::size_t> buses(grid.buses.size());
+  std::iota(buses.begin(), buses.end(), 0);
+  monitors_.push_back(std::make_unique<IslandMonitor>(grid, options, std::move(buses)));
+}
+
+void IslandSet::set_model(wire::GridModel model) {
+  model_ = std::move(model);
+  for (const auto& island : monitors_) {
+    island->set_model(model_);
+  }
+}
+
+void IslandSet::set_header(const wire::TableHeader& header) {
+  if (header.orders_size() == 0 || header.planned_ns() <= header_.planned_ns()) {
+    return;
+  }
+  header_ = header;
+  for (const auto& island : monitors_) {
+    island->set_header(header_, model_, frames_.empty() ? GridFrame() : frames_.back());
+  }
+}
+
+std::unique_ptr<IslandMonitor> IslandSet::make_monitor(std::vector<std::size_t> buses,
+                                                       const IslandMonitor& parent) const {
+  auto island = std::make_unique<IslandMonitor>(*grid_, options_, std::move(buses));
+  island->set_model(model_);
+  island->set_header(header_, model_, frames_.back());
+  island->continue_from(parent, frames_);
+  return island;
+}
+
+void IslandSet::add_frame(GridFrame frame) {
+  frames_.push_back(std::move(frame));
+  while (frames_.back().buses.index - frames_.front().buses.index >
+         SplitDetector::reference_count) {
+    frames_.pop_front();
+  }
+  // A split appends an island, which has the frame already.
+  for (std::size_t index = 0, count = monitors_.size(); index < count; ++index) {
+    if (const std::optional<GridSplit> split = monitors_[index]->add_frame(frames_.back());
+        split && monitors_.size() < max_island_count) {
+      split_island(index, *split);
+    }
+  }
+  if (monitors_.size() > 1) {
+    join_islands();
+    sort_monitors();
+  }
+}
+
+void IslandSet::split_island(std::size_t index, const GridSplit& split) {
+  const std::unique_ptr<IslandMonitor> parent = std::move(monitors_[index]);
+  std::array<std::vector<std::size_t>, 2> buses;
+  for (std::size_t bus = 0; bus < split.sides.size(); ++bus) {
+    buses.at(split.sides[bus]).push_back(parent->get_grid().get_buses()[bus]);
+  }
+  monitors_[index] = make_monitor(std::move(buses[0]), *parent);
+  monitors_[index]->add_split(split.onset_index, split.deficits[0]);
+  monitors_.push_back(make_monitor(std::move(buses[1]), *parent));
+  monitors_.back()->add_split(split.onset_index, split.deficits[1]);
+}
+
+void IslandSet::join_islands() {
+  const SampleIndex index = frames_.back().buses.index;
+  for (std::size_t line = 0; line < grid_->lines.size(); ++line) {
+    const auto [from_bus, to_bus] =
+        std::pair(grid_->lines[line].from_bus, grid_->lines[line].to_bus);
+    const std::size_t from = find_island(from_bus);
+    const std::size_t to = find_island(to_bus);
+    if (from != to && ties_.add_slip(line, index,
+                                     get_deviation_hz(*monitors_[from], from_bus, index) -
+                                         get_deviation_hz(*monitors_[to], to_bus, index))) {
+      std::vector<std::size_t> buses;
+      std::ranges::merge(monitors_[from]->get_grid().get_buses(),
+                         monitors_[to]->get_grid().get_buses(), std::back_inserter(buses));
+      monitors_[from] = make_monitor(std::move(buses), *monitors_[from]);
+      monitors_.erase(monitors_.begin() + static_cast<std::ptrdiff_t>(to));
+    }
+  }
+}
+
+/// Every concentrator lists the same islands in the same order.
+void IslandSet::sort_monitors() {
+  std::ranges::sort(monitors_, {}, [](const auto& island) {
+    const std::vector<std::size_t>& buses = island->get_grid().get_buses();
+    return std::pair(-std::ssize(buses), buses.front());
+  });
+}
+
+std::size_t IslandSet::find_island(BusId bus) const {
+  return std::ranges::find_if(
+             monitors_,
+             [bus](const auto& island) { return island->get_grid().find_bus(bus).has_value(); }) -
+         monitors_.begin();
+}
+
+bool IslandSet::is_bus_excluded(BusId bus) const {
+  const IslandMonitor& island = *monitors_[find_island(bus)];
+  return island.get_estimator().get_trace().is_excluded(island.get_grid().find_bus(bus).value());
+}
+
+bool IslandSet::adopt_rounds(GridTime now, const wire::IncidentSummary& summary,
+                             ShedLedger& ledger) {
+  if (!std::ranges::equal(summary.islands(), std::span(monitors_).subspan(1), {},
+                          list_island_substations,
+                          [](const auto& island) { return island->get_substations(); })) {
+    return false;
+  }
+  bool is_adopted = monitors_.front()->adopt_round(now, summary, ledger);
+  for (int index = 0; index < summary.islands_size(); ++index) {
+    is_adopted |= monitors_[index + 1]->adopt_round(now, summary.islands(index), ledger);
+  }
+  return is_adopted;
+}
+
+wire::IncidentSummary IslandSet::make_summary() const {
+  wire::IncidentSummary summary = monitors_.front()->make_summary();
+  for (const auto& island : std::span(monitors_).subspan(1)) {
+    add_island_summary(island->make_summary(), island->get_substations(), summary);
+  }
+  // Relays then decide alone, rather than follow the round of another island.
+  if (summary.islands_size() > 0 && summary.ByteSizeLong() > max_summary_size) {
+    summary.Clear();
+    summary.set_is_split(true);
+  }
+  return summary;
+}
+
+}  // namespace zomara

@@ -1,0 +1,1 @@
+zomara_add_library(islands PUBLIC zomara::deficit)

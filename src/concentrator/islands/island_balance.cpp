@@ -1,0 +1,97 @@
+#include "concentrator/islands/island_balance.hpp"
+
+namespace zomara {
+namespace {
+
+// Standard errors, each as a share of the quantity that it names.
+constexpr double output_error_share = 0.006;
+constexpr double load_error_share = 0.01;  // Of each bus.
+constexpr double line_loss_error_share = 0.4;
+constexpr double modelled_swing_error_share = 0.15;
+
+double get_setpoint_mw(const UnitValues& values) {
+  return values.get_mechanical_mw() - values.model.governor_mw;
+}
+
+}  // namespace
+
+IslandBalance::IslandBalance(const BalanceContext& context, const std::vector<std::uint8_t>& sides,
+                             const BalanceSample& reference)
+    : context_(context), sides_(sides), reference_(reference) {
+  const Eigen::VectorXd injections_mw = sum_injections_mva(context, reference).real();
+  const Eigen::VectorXd angles_rad =
+      context.network.solve_angles_rad(injections_mw, reference.loads_mw);
+  // The whole grid balances, so each side takes a share of the mismatch by its variance.
+  double mismatch_mw =
+      injections_mw.sum() - context.network.compute_losses_mw(angles_rad, reference.voltages_pu);
+  std::array<double, 2> variances{};
+  for (std::size_t unit = 0; unit < reference.units.size(); ++unit) {
+    variances.at(get_side(unit)) +=
+        std::pow(output_error_share * context.units.get_output(reference, unit).mva.real(), 2);
+  }
+  for (std::size_t side = 0; side < losses_.size(); ++side) {
+    // An infinite voltage at either end leaves a line out.
+    Eigen::VectorXd voltages_pu = reference.voltages_pu;
+    for (Eigen::Index bus = 0; bus < voltages_pu.size(); ++bus) {
+      if (sides[bus] == side) {
+        variances.at(side) += std::pow(load_error_share * reference.loads_mw[bus], 2);
+      } else {
+        voltages_pu[bus] = std::numeric_limits<double>::infinity();
+      }
+    }
+    losses_.at(side).mean_mw = context.network.compute_losses_mw(angles_rad, voltages_pu);
+    variances.at(side) += std::pow(line_loss_error_share * losses_.at(side).mean_mw, 2);
+  }
+  const double variance = variances[0] + variances[1] + 1e-6;
+  // A larger mismatch is generation with no meter, which may be on either side.
+  const double unplaced_mw = std::max(0.0, std::abs(mismatch_mw) - 3 * std::sqrt(variance));
+  for (std::size_t side = 0; side < losses_.size(); ++side) {
+    losses_.at(side).mean_mw += mismatch_mw * variances.at(side) / variance;
+    losses_.at(side).sigma_mw =
+        std::hypot(std::sqrt(variances[0] * variances[1] / variance), unplaced_mw / 2);
+  }
+}
+
+std::array<PowerEstimate, 2> IslandBalance::measure_exports(const BalanceSample& sample) const {
+  std::array<PowerEstimate, 2> exports;
+  const Eigen::VectorXd injections_mw = sum_injections_mva(context_, sample).real();
+  for (Eigen::Index bus = 0; bus < injections_mw.size(); ++bus) {
+    PowerEstimate& side = exports.at(sides_[bus]);
+    side.mean_mw += injections_mw[bus];
+    side.sigma_mw = std::hypot(
+        side.sigma_mw, (sample.is_missing[bus] ? 0.2 : load_error_share) * sample.loads_mw[bus]);
+  }
+  for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
+    const UnitOutput output = context_.units.get_output(sample, unit);
+    const UnitValues& values = sample.units[unit];
+    double& sigma_mw = exports.at(get_side(unit)).sigma_mw;
+    sigma_mw = std::hypot(sigma_mw, output_error_share * output.mva.real(),
+                          output.source >= UnitOutput::Source::model
+                              ? modelled_swing_error_share * values.swing_mw +
+                                    std::min(values.upset_mw, values.rigid_error_mw)
+                              : 0.0);
+  }
+  for (std::size_t side = 0; side < exports.size(); ++side) {
+    exports.at(side).mean_mw -= losses_.at(side).mean_mw;
+    exports.at(side).sigma_mw = std::hypot(exports.at(side).sigma_mw, losses_.at(side).sigma_mw);
+  }
+  return exports;
+}
+
+std::array<PowerEstimate, 2> IslandBalance::estimate_deficits(SampleIndex index) const {
+  std::array<PowerEstimate, 2> deficits = losses_;
+  const BalanceHistory& history = context_.history;
+  const BalanceSample& onset =
+      *std::ranges::lower_bound(history, index - 1, {}, &BalanceSample::index);
+  for (Eigen::Index bus = 0; bus < onset.bus_tabled_mw.size(); ++bus) {
+    deficits.at(sides_[bus]).mean_mw += onset.bus_tabled_mw[bus];
+  }
+  for (std::size_t unit = 0; unit < reference_.units.size(); ++unit) {
+    if (context_.units.is_online(unit, history.back().index)) {
+      deficits.at(get_side(unit)).mean_mw -= get_setpoint_mw(reference_.units[unit]);
+    }
+  }
+  return deficits;
+}
+
+}  // namespace zomara

@@ -1,0 +1,26 @@
+#include "concentrator/islands/rejoin_detector.hpp"
+
+#include <cmath>
+
+namespace zomara {
+namespace {
+
+/// Several times the phase step of local switching. Over `hold_count`, that is a mean slip of
+/// 0.6 mHz, and the frequency of an island wanders by about 10 mHz.
+constexpr double max_angle_deg = 2;
+constexpr int hold_count = count_samples(10s);
+
+}  // namespace
+
+bool RejoinDetector::add_slip(std::size_t line, SampleIndex index, double slip_hz) {
+  Tie& tie = ties_[line];
+  tie.angle_deg += 360 * slip_hz * to_seconds(sample_period);
+  if (index - tie.last_index > ShedSchedule::min_outage_count ||
+      !(std::abs(tie.angle_deg) < max_angle_deg)) {
+    tie = {index};
+  }
+  tie.last_index = index;
+  return index - tie.first_index >= hold_count;
+}
+
+}  // namespace zomara

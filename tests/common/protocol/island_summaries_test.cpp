@@ -1,0 +1,29 @@
+#include "common/protocol/island_summaries.hpp"
+
+#include <gmock/gmock.h>
+
+namespace zomara {
+namespace {
+
+wire::IncidentSummary make_summary(std::uint32_t rank, std::int64_t expiry_ns) {
+  wire::IncidentSummary summary;
+  summary.mutable_round()->set_rank(rank);
+  summary.mutable_round()->set_expiry_ns(expiry_ns);
+  return summary;
+}
+
+TEST(IslandSummaries, GiveEachSubstationTheRoundOfItsIsland) {
+  wire::IncidentSummary summary = make_summary(10, 100);
+  add_island_summary(make_summary(20, 50), std::array{0U, 24U, 300U}, summary);
+  add_island_summary(make_summary(30, 20), std::array{12U}, summary);
+  set_sent_time(7, summary);
+  EXPECT_EQ(get_island_summary(summary, FeederId{300}).round().rank(), 20);
+  EXPECT_EQ(get_island_summary(summary, FeederId{12}).round().rank(), 30);
+  EXPECT_EQ(get_island_summary(summary, FeederId{12}).sent_ns(), 7);
+  EXPECT_EQ(get_island_summary(summary, FeederId{36}).round().rank(), 10);
+  EXPECT_EQ(get_live_rank(summary, 20), 20);
+  EXPECT_EQ(get_live_rank(summary, 100), 0);
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,118 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "concentrator/decision/fleet_rig.hpp"
+
+namespace zomara {
+namespace {
+
+/// At night, 17 substations import 47 MW through these lines.
+constexpr std::string_view night_split =
+    "{at_s = 2.013, type = 'line_trip', line = 'L08'},"
+    "{at_s = 2.013, type = 'line_trip', line = 'L22'}";
+
+/// The parameter is `unit_meters`.
+class IslandLoop : public testing::TestWithParam<bool> {
+ protected:
+  void run_events(std::string_view dispatch, std::string_view events, double duration_s = 14) {
+    FleetRig rig(parse_scenario(fmt::format("duration_s = {}\ndispatch = '{}'\n"
+                                            "system = {{unit_meters = {}}}\nevent = [{}]",
+                                            duration_s, dispatch, GetParam(), events),
+                                "case.toml"));
+    verdict = rig.run_scenario();
+    island_count = rig.get_monitor().get_island_count();
+    opening_count = rig.get_record().breakers.size();
+    for (const Violation& violation : verdict.violations) {
+      // No shed lowers the frequency of an island with a surplus.
+      EXPECT_TRUE(violation.kind == "over_frequency" &&
+                  verdict.incidents.at(violation.incident_index.value()).losses.at(0).mw < 0)
+          << format_verdict(verdict);
+    }
+  }
+
+  double get_slowest_import_relief_ms() const {
+    double relief_ms = 0;
+    for (const IncidentSummary& incident : verdict.incidents) {
+      if (incident.losses.at(0).mw > 0) {
+        relief_ms = std::max(relief_ms, incident.relief_ms.at(0).value());
+      }
+    }
+    return relief_ms;
+  }
+
+  Verdict verdict;
+  std::size_t island_count = 0;
+  std::size_t opening_count = 0;
+};
+
+TEST_P(IslandLoop, MinorityShedsItsImport) {
+  run_events("night", night_split);
+  EXPECT_EQ(island_count, 2);
+  EXPECT_THAT(get_slowest_import_relief_ms(), testing::AllOf(testing::Gt(0), testing::Lt(300)));
+}
+
+TEST_P(IslandLoop, MajorityShedsItsImport) {
+  run_events("day",
+             "{at_s = 2.01, type = 'line_trip', line = 'L07'},"
+             "{at_s = 2.01, type = 'line_trip', line = 'L22'},"
+             "{at_s = 2.01, type = 'line_trip', line = 'L42'}");
+  EXPECT_EQ(island_count, 2);
+}
+
+TEST_P(IslandLoop, SplitAtAClearingIsSizedFromBeforeTheFault) {
+  run_events("night", fmt::format("{{at_s = 1.9, type = 'short_circuit', substation = 'S08', "
+                                  "duration_s = 0.113, resistance_pu = 0.1}}, {}",
+                                  night_split));
+  EXPECT_EQ(island_count, 2);
+}
+
+TEST_P(IslandLoop, LaterTripIsShedInItsIslandLessTheSurplus) {
+  run_events("night",
+             fmt::format("{}, {{at_s = 5, type = 'unit_trip', unit = 'G02'}}", night_split), 16);
+  EXPECT_EQ(island_count, 2);
+}
+
+TEST_P(IslandLoop, DeadIslandOpensNothingAndOffsetsALaterTrip) {
+  run_events("peak",
+             "{at_s = 2.684, type = 'line_trip', line = 'L35'},"
+             "{at_s = 6.61, type = 'unit_trip', unit = 'G01'}",
+             17);
+  EXPECT_EQ(island_count, 2);
+}
+
+TEST_P(IslandLoop, OneLineOfTwoIsNoSplit) {
+  run_events("night", "{at_s = 2.013, type = 'line_trip', line = 'L08'}");
+  EXPECT_EQ(island_count, 1);
+  EXPECT_EQ(opening_count, 0);
+}
+
+TEST_P(IslandLoop, InterruptedMeasurementIsNoDeadIsland) {
+  run_events("peak",
+             "{at_s = 2, type = 'supply_interruption', substation = 'S37', duration_s = 3, "
+             "decay_hz_per_s = 0}");
+  EXPECT_EQ(island_count, 1);
+}
+
+TEST_P(IslandLoop, DriftingSubstationOfAUnitIsNoIsland) {
+  run_events("peak",
+             "{at_s = 2, type = 'sensor_fault', relays = 'substation:S16', state = 'drifting', "
+             "magnitude = -0.5}");
+  EXPECT_EQ(island_count, 1);
+  EXPECT_EQ(opening_count, 0);
+}
+
+TEST_P(IslandLoop, RejoinedGridShedsATripEverywhere) {
+  run_events("night",
+             "{at_s = 2.044, type = 'line_trip', line = 'L31'},"
+             "{at_s = 2.044, type = 'line_trip', line = 'L40'},"
+             "{at_s = 4, type = 'line_close', line = 'L31'},"
+             "{at_s = 4, type = 'line_close', line = 'L40'},"
+             "{at_s = 24, type = 'unit_trip', unit = 'G02'}",
+             35);
+  EXPECT_EQ(island_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Meters, IslandLoop, testing::Bool());
+
+}  // namespace
+}  // namespace zomara
