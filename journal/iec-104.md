@@ -59,4 +59,6 @@ A real link is limited by its window instead: 314 frames are 27 round trips. SQ 
 alarm's acknowledgement, restore all and STOPDT worked, and the audit trail had the three commands. An execution with no selection, clock synchronization and a
 counter interrogation were refused. Opening events arrived 0.3 s after their time tags.
 
+**Fuzzing.** libFuzzer with ASan and UBSan ran 358,000 inputs through the station in 5 minutes, and found nothing.
+
 **Tests.** `iec104_test` (with tshark), `Iec104DeploymentTest`, the fuzz target `iec104`, and `Iec104RealTime.ScapyMaster`, which takes 15 s.

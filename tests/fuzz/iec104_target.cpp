@@ -81,7 +81,7 @@ std::vector<std::string> make_seeds() {
     for (std::size_t index = 0; index < asdus.size(); ++index) {
       seed += make_i_frame(index, index, asdus[index]);
     }
-    seed += testfr + make_s_frame(12) + stopdt;
+    seed.append(testfr).append(make_s_frame(12)).append(stopdt);
   }
   return seeds;
 }

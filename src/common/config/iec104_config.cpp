@@ -1,5 +1,7 @@
 #include "common/config/iec104_config.hpp"
 
+#include <algorithm>
+
 #include <fmt/core.h>
 
 #include "common/config/fields.hpp"

@@ -196,14 +196,17 @@ TEST_F(MonitoringTest, NoEventIsLostInRandomFailovers) {
       acknowledged_events.emplace(event.address, event.value);
     }
     master.acknowledges = false;
+    is_store_available = random.draw_index(3) != 0;
     switch_breakers();
+    run_for(std::chrono::seconds(is_store_available ? 0 : random.draw_index(4)));
+    is_store_available = true;
     close_connection(master);
     if (random.draw_index(4) == 0 && get_leader() == 0) {
       restart_last_server();
       run_for(1s);
     }
   }
-  run_for(2s);
+  run_for(5s);
   for (const ReceivedObject& event : open_connection(1).list_objects(31)) {
     acknowledged_events.emplace(event.address, event.value);
   }

@@ -47,10 +47,11 @@ class Cluster(contextlib.ExitStack):
         super().__init__()
         self.options = options
         self.directory = directory
-        for name in ("master", "unknown"):
+        issuer = ["-CA", "issuer.pem", "-CAkey", "issuer.key"]
+        for name, signer in (("issuer", []), ("master", issuer), ("unknown", issuer)):
             subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj",
-                            f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem"],
-                           cwd=directory, check=True, capture_output=True)
+                            f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem",
+                            *signer], cwd=directory, check=True, capture_output=True)
         roles = ["plant", "relay"] + ["store", "coordinator", "concentrator"] * 3
         (directory / "deployment.toml").write_text(DEPLOYMENT.format(
             grid=options.grid, port=options.port, first_port=options.port + 10,
