@@ -1,6 +1,7 @@
 #include "devices/daemon/stream_client.hpp"
 
 #include <spdlog/spdlog.h>
+#include <boost/asio/ip/multicast.hpp>
 
 #include "common/input/files.hpp"
 
@@ -13,6 +14,20 @@ constexpr std::size_t max_frame_size = 65'535;
 /// A spontaneous PMU repeats its configuration once a minute.
 constexpr Duration max_configuration_age = 65s;
 
+/// Multicast streams can share an address and a port.
+std::string get_configuration_name(const DeviceAddress& stream) {
+  const std::string name = fmt::format("stream-{}-{}", stream.address, stream.local_port);
+  return stream.group.empty() ? name : fmt::format("{}-{}-{}", name, stream.group, stream.id);
+}
+
+/// Returns the address of the interface that the routing table selects for `device`.
+asio::ip::address_v4 find_interface_address(const asio::ip::udp::socket::executor_type& executor,
+                                            const asio::ip::udp::endpoint& device) {
+  asio::ip::udp::socket socket(executor);
+  socket.connect(device);
+  return socket.local_endpoint().address().to_v4();
+}
+
 }  // namespace
 
 StreamClient::StreamClient(asio::io_context& context, const UtcClock& clock, StreamSession session,
@@ -20,15 +35,15 @@ StreamClient::StreamClient(asio::io_context& context, const UtcClock& clock, Str
                            SampleHandler handle_sample)
     : clock_(clock),
       session_(std::move(session)),
-      configuration_path_(runtime_directory / fmt::format("stream-{}-{}",
-                                                          session_.get_address().address,
-                                                          session_.get_address().local_port)),
+      configuration_path_(runtime_directory / get_configuration_name(session_.get_address())),
       handle_sample_(std::move(handle_sample)),
       is_tcp_(session_.get_address().scheme == "tcp"),
       device_(asio::ip::make_address(session_.get_address().address), session_.get_address().port),
       tcp_socket_(context),
       udp_socket_(context),
-      buffer_(max_frame_size) {
+      data_socket_(context),
+      buffer_(max_frame_size),
+      data_buffer_(session_.get_address().has_data_socket() ? max_frame_size : 0) {
   load_configuration();
 }
 
@@ -54,7 +69,11 @@ void StreamClient::maintain_connection() {
   }
   output_ = {};
   session_.start_connection(clock_.get_stream_time(), output_);
+  ++connection_number_;
   try {
+    if (session_.get_address().has_data_socket()) {
+      open_data_socket();
+    }
     if (is_tcp_) {
       connect_tcp();
     } else {
@@ -67,10 +86,12 @@ void StreamClient::maintain_connection() {
 
 void StreamClient::connect_tcp() {
   tcp_socket_.close();
+  is_connecting_ = true;
   tcp_socket_.async_connect({device_.address(), device_.port()},
-                            [this, number = ++connection_number_](ErrorCode error) {
+                            [this, number = connection_number_](ErrorCode error) {
                               if (check_completion(error, number)) {
                                 tcp_socket_.non_blocking(true, error);
+                                is_connecting_ = false;
                                 perform_output();
                                 receive_bytes();
                               }
@@ -80,14 +101,45 @@ void StreamClient::connect_tcp() {
 /// The socket keeps its port, so that the PMU does not accumulate destinations.
 void StreamClient::open_udp() {
   if (!udp_socket_.is_open()) {
-    udp_socket_ = asio::ip::udp::socket(udp_socket_.get_executor(),
-                                        {asio::ip::udp::v4(), session_.get_address().local_port});
+    const DeviceAddress& stream = session_.get_address();
+    const std::uint16_t port = stream.has_data_socket() ? 0 : stream.local_port;
+    udp_socket_ = asio::ip::udp::socket(udp_socket_.get_executor(), {asio::ip::udp::v4(), port});
     udp_socket_.non_blocking(true);
   }
-  ++connection_number_;
   udp_socket_.cancel();
   perform_output();
   receive_bytes();
+}
+
+/// A new socket joins the group again, in case a switch or the interface has lost the membership.
+void StreamClient::open_data_socket() {
+  const DeviceAddress& stream = session_.get_address();
+  const auto address =
+      stream.group.empty() ? asio::ip::address_v4::any() : asio::ip::make_address_v4(stream.group);
+  data_socket_.close();
+  data_socket_.open(asio::ip::udp::v4());
+  data_socket_.set_option(asio::socket_base::reuse_address(address.is_multicast()));
+  data_socket_.bind({address, stream.local_port});
+  if (address.is_multicast()) {
+    data_socket_.set_option(asio::ip::multicast::join_group(
+        address, find_interface_address(data_socket_.get_executor(), device_)));
+  }
+  receive_data();
+}
+
+void StreamClient::receive_data() {
+  data_socket_.async_receive_from(
+      asio::buffer(data_buffer_), data_sender_,
+      [this, number = connection_number_](const ErrorCode& error, std::size_t size) {
+        if (!check_completion(error, number)) {
+          return;
+        }
+        if (data_sender_.address() == device_.address()) {
+          session_.handle_datagram(clock_.get_stream_time(), {data_buffer_.data(), size}, output_);
+          perform_output();
+        }
+        receive_data();
+      });
 }
 
 void StreamClient::receive_bytes() {
@@ -111,7 +163,12 @@ void StreamClient::receive_bytes() {
 }
 
 void StreamClient::perform_output() {
-  const StreamOutput output = std::exchange(output_, {});
+  StreamOutput output = std::exchange(output_, {});
+  // UDP data can arrive before the connection that takes the commands is open.
+  if (is_connecting_) {
+    std::swap(output.command_frames, output_.command_frames);
+    output_.command_frames.resize(std::min<std::size_t>(output_.command_frames.size(), 1));
+  }
   for (const StreamSample& sample : output.samples) {
     handle_sample_(sample);
   }

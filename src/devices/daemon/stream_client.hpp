@@ -12,7 +12,8 @@
 
 namespace zomara {
 
-/// Drives one `StreamSession` over TCP or UDP. It never blocks. Use it only on `context`'s thread.
+/// Drives one `StreamSession` over TCP, UDP or both. It never blocks. Use it only on `context`'s
+/// thread.
 class StreamClient : public TelemetrySource {
  public:
   StreamClient(boost::asio::io_context& context, const UtcClock& clock, StreamSession session,
@@ -34,7 +35,9 @@ class StreamClient : public TelemetrySource {
   void save_configuration(const std::string& frame);
   void connect_tcp();
   void open_udp();
+  void open_data_socket();
   void receive_bytes();
+  void receive_data();
   void perform_output();
   /// Returns false after an error, or if `connection_number` has been replaced.
   bool check_completion(const ErrorCode& error, std::uint64_t connection_number);
@@ -45,12 +48,16 @@ class StreamClient : public TelemetrySource {
   SampleHandler handle_sample_;
   StreamOutput output_;
   bool is_tcp_;
+  bool is_connecting_ = false;
   boost::asio::ip::udp::endpoint device_;
   boost::asio::ip::udp::endpoint sender_;
   boost::asio::ip::tcp::socket tcp_socket_;
   boost::asio::ip::udp::socket udp_socket_;
+  boost::asio::ip::udp::socket data_socket_;  ///< See `DeviceAddress::has_data_socket`.
+  boost::asio::ip::udp::endpoint data_sender_;
   std::uint64_t connection_number_ = 0;
   std::vector<char> buffer_;
+  std::vector<char> data_buffer_;
 };
 
 }  // namespace zomara

@@ -49,15 +49,20 @@ PointRows select_host_points(const PointRows& rows, const std::vector<NodeId>& n
     return host_nodes.contains(to_node(row.unit));
   });
   const std::map<DeviceAddress, PointRows> streams = group_by_stream(selected);
-  const std::size_t count =
-      streams.size() + group_points(selected.feeders, &FeederPoints::breaker_device).size();
-  if (count > max_connection_count) {
-    throw InputError("the host has {} streams and Modbus devices; the limit is {}", count,
-                     max_connection_count);
-  }
-  std::set<std::uint16_t> local_ports;
+  std::size_t count = group_points(selected.feeders, &FeederPoints::breaker_device).size();
   for (const auto& [stream, group] : streams) {
-    if (stream.local_port != 0 && !local_ports.insert(stream.local_port).second) {
+    count += stream.has_data_socket() ? 2 : 1;
+  }
+  if (count > max_connection_count) {
+    throw InputError("the host has {} connections to streams and Modbus devices; the limit is {}",
+                     count, max_connection_count);
+  }
+  // Only multicast streams can share a port.
+  std::map<std::uint16_t, bool> is_multicast_by_port;
+  for (const auto& [stream, group] : streams) {
+    const auto [entry, is_new] =
+        is_multicast_by_port.emplace(stream.local_port, !stream.group.empty());
+    if (stream.local_port != 0 && !is_new && (!entry->second || stream.group.empty())) {
       throw InputError("two of the host's streams have local_port={}", stream.local_port);
     }
   }

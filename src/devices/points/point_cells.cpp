@@ -17,6 +17,12 @@ int get_group_integer(const std::smatch& match, int index) {
   return match[index].matched ? std::stoi(match[index]) : 0;
 }
 
+bool is_address(const std::string& text, bool is_multicast) {
+  in_addr address{};
+  return ::inet_pton(AF_INET, text.c_str(), &address) == 1 &&
+         IN_MULTICAST(ntohl(address.s_addr)) == is_multicast;
+}
+
 bool is_valid_id(std::string_view scheme, int id) {
   return scheme == "modbus" ? id <= 247 || id == 255 : id >= 1 && id <= 65534;
 }
@@ -25,27 +31,32 @@ bool is_valid_id(std::string_view scheme, int id) {
 
 DeviceAddress read_address(const CsvRow& row, std::string_view column, bool is_modbus) {
   static const std::regex pattern(
-      R"((tcp|udp|modbus)://([\d.]+):(\d{1,5})/(\d{1,5})(?:\?local_port=(\d{1,5}))?)");
+      R"((tcp|udp|modbus)://([\d.]+):(\d{1,5})/(\d{1,5})(?:\?local_port=(\d{1,5})(?:&group=([\d.]+))?)?)");
   const std::string text = to_lower_case(row.get_text(column));
   std::smatch match;
-  in_addr address{};
-  if (std::regex_match(text, match, pattern) &&
-      ::inet_pton(AF_INET, match.str(2).c_str(), &address) == 1) {
+  if (std::regex_match(text, match, pattern) && is_address(match[2], false) &&
+      (!match[6].matched || is_address(match[6], true))) {
     const std::string scheme = match[1];
     const int port = get_group_integer(match, 3);
     const int id = get_group_integer(match, 4);
     const int local_port = get_group_integer(match, 5);
     if ((scheme == "modbus") == is_modbus && port >= 1 && std::max(port, local_port) <= 65535 &&
-        is_valid_id(scheme, id) && (local_port == 0 || scheme == "udp")) {
-      return {scheme, match[2], static_cast<std::uint16_t>(port), static_cast<std::uint16_t>(id),
-              static_cast<std::uint16_t>(local_port)};
+        is_valid_id(scheme, id) &&
+        (!match[5].matched || (!is_modbus && (local_port != 0 || !match[6].matched)))) {
+      return {scheme,
+              match[2],
+              static_cast<std::uint16_t>(port),
+              static_cast<std::uint16_t>(id),
+              static_cast<std::uint16_t>(local_port),
+              match[6]};
     }
   }
-  row.throw_error(
-      fmt::format("{} must be {}, got \"{}\"", column,
-                  is_modbus ? "modbus://IPV4:PORT/UNIT with a unit of 0 to 247 or 255"
-                            : "tcp://IPV4:PORT/IDCODE or udp://IPV4:PORT/IDCODE[?local_port=PORT]",
-                  row.get_text(column)));
+  row.throw_error(fmt::format(
+      "{} must be {}, got \"{}\"", column,
+      is_modbus ? "modbus://IPV4:PORT/UNIT with a unit of 0 to 247 or 255"
+                : "tcp://IPV4:PORT/IDCODE or udp://IPV4:PORT/IDCODE with the device's own "
+                  "address, and optionally ?local_port=PORT[&group=MULTICAST_IPV4]",
+      row.get_text(column)));
 }
 
 std::string read_pmu_name(const CsvRow& row, std::string_view column) {

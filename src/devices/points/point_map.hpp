@@ -19,7 +19,13 @@ struct DeviceAddress {
   std::string address;  ///< IPv4, dotted.
   std::uint16_t port = 0;
   std::uint16_t id = 0;          ///< A stream's IDCODE, or a Modbus unit id.
-  std::uint16_t local_port = 0;  ///< For UDP; 0 selects any.
+  std::uint16_t local_port = 0;  ///< Where UDP data arrives. With 0, it follows the commands.
+  std::string group;             ///< The multicast address of that data, if it has one.
+
+  /// Whether the PMU may ignore commands, and send its configuration only once a minute.
+  bool may_be_spontaneous() const { return scheme == "udp" && local_port != 0; }
+  /// Whether data arrives on another socket than the one that sends the commands.
+  bool has_data_socket() const { return !group.empty() || (scheme == "tcp" && local_port != 0); }
 
   auto operator<=>(const DeviceAddress&) const = default;  // NOLINT(modernize-use-nullptr)
 };

@@ -45,7 +45,7 @@ void StreamSession::start_connection(StreamTime now, StreamOutput& output) {
   is_starting_ = false;
   activity_time_ = now.grid;
   // A PMU in spontaneous mode ignores requests, and repeats its configuration only once a minute.
-  if (address_.local_port == 0) {
+  if (!address_.may_be_spontaneous()) {
     decoder_.reset();
   }
   send_request(now, PhasorRequest::send_configuration_2, output);
@@ -53,29 +53,37 @@ void StreamSession::start_connection(StreamTime now, StreamOutput& output) {
 
 void StreamSession::handle_bytes(StreamTime now, std::string_view bytes, StreamOutput& output) {
   buffer_ += bytes;
-  std::string_view remainder = buffer_;
+  const std::size_t remaining_size = handle_frames(now, buffer_, output);
+  buffer_.erase(0, buffer_.size() - (address_.scheme == "tcp" ? remaining_size : 0));
+}
+
+std::size_t StreamSession::handle_frames(StreamTime now, std::string_view bytes,
+                                         StreamOutput& output) {
   try {
-    while (const std::optional<PhasorFrame> frame = take_phasor_frame(remainder)) {
+    while (const std::optional<PhasorFrame> frame = take_phasor_frame(bytes)) {
       handle_frame(now, *frame, output);
     }
+    return bytes.size();
   } catch (const InputError& error) {
     // The next read normally starts with a frame. If none does, the connection is replaced.
     fault_cause_ = error.what();
-    remainder = {};
+    return 0;
   }
-  buffer_.erase(0, buffer_.size() - (address_.scheme == "tcp" ? remainder.size() : 0));
 }
 
 void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output) {
   if (frame.stream_id != address_.id) {
-    fault_cause_ = fmt::format("a frame has IDCODE {}", frame.stream_id);
+    // One device can send several streams to a group.
+    if (address_.group.empty() || fault_cause_.empty()) {
+      fault_cause_ = fmt::format("a frame has IDCODE {}", frame.stream_id);
+    }
   } else if (frame.type == PhasorFrameType::configuration_2) {
     reset_decoder(output);
     const StreamConfiguration configuration = parse_configuration(frame.body);
     decoder_.emplace(configuration, points_, options_);
     units_.set_configuration(now.grid, configuration, options_.nominal_hz);
     guard_.add_configuration(now.grid, frame.body);
-    if (address_.local_port != 0) {
+    if (address_.may_be_spontaneous()) {
       output.configuration_frame =
           encode_phasor_frame(frame.type, address_.id, GridTime(now.utc), frame.body);
     }
@@ -120,7 +128,7 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
     fault_cause_ = "frames repeat the same values";
   }
   // Any other PMU sends its configuration at each reconnection.
-  if (address_.local_port != 0 && guard_.invalidate_jumps(now.grid, decoded.measurements)) {
+  if (address_.may_be_spontaneous() && guard_.invalidate_jumps(now.grid, decoded.measurements)) {
     fault_cause_ =
         "a silence or a jump may hide a change of scale, and no CFG-2 frame has followed";
   }
@@ -144,7 +152,7 @@ bool StreamSession::apply_configuration_flags(std::size_t flag_count, int versio
                                               StreamOutput& output) {
   const std::size_t previous_count = std::exchange(configuration_flag_count_, flag_count);
   // A PMU that takes requests is asked at both edges of the flag, which costs only a frame.
-  if (address_.local_port == 0) {
+  if (!address_.may_be_spontaneous()) {
     return flag_count == previous_count;
   }
   const ConfigurationGuard::FlagResult result =
@@ -157,7 +165,7 @@ bool StreamSession::apply_configuration_flags(std::size_t flag_count, int versio
 
 void StreamSession::reset_decoder(StreamOutput& output) {
   decoder_.reset();
-  if (address_.local_port != 0) {
+  if (address_.may_be_spontaneous()) {
     output.configuration_frame.emplace();
   }
 }

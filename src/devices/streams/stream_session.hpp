@@ -49,6 +49,11 @@ class StreamSession {
   /// `bytes` is one datagram, or any part of a TCP stream.
   void handle_bytes(StreamTime now, std::string_view bytes, StreamOutput& output);
 
+  /// Takes one datagram of the separate data socket, which never continues a TCP frame.
+  void handle_datagram(StreamTime now, std::string_view bytes, StreamOutput& output) {
+    handle_frames(now, bytes, output);
+  }
+
   void set_fault_cause(std::string cause) { fault_cause_ = std::move(cause); }
 
   /// True if the connection has delivered no timely data frame for a second. After its
@@ -66,6 +71,8 @@ class StreamSession {
   const DeviceAddress& get_address() const { return address_; }
 
  private:
+  /// Returns the size of the incomplete frame at the end of `bytes`.
+  std::size_t handle_frames(StreamTime now, std::string_view bytes, StreamOutput& output);
   void handle_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
   void handle_data_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
   /// Returns false if STAT bit 10 shows that the configuration is obsolete.

@@ -71,7 +71,7 @@ void UnitChannels::set_configuration(GridTime now, const StreamConfiguration& co
 /// Only a spontaneous PMU can change its configuration without sending it. A unit's output can take
 /// any value meanwhile, so unlike a feeder's load it cannot confirm the previous one.
 void UnitChannels::doubt_configuration(Channel& channel) {
-  if (channel.points.stream.local_port != 0 && channel.binding.error.empty()) {
+  if (channel.points.stream.may_be_spontaneous() && channel.binding.error.empty()) {
     channel.binding.error = "the configuration may have changed, and no CFG-2 frame has followed";
   }
 }

@@ -55,8 +55,20 @@ class PmuServer:
         self.last_command = multiprocessing.RawArray("c", 18)
         self.send_data = None
         # A spontaneous PMU ignores commands, and sends to a fixed port.
-        self.fixed_port = grid.options.first_port - 1 - index if index % 4 == 3 else None
-        self.url += f"?local_port={self.fixed_port}" if self.fixed_port else ""
+        self.is_spontaneous = index % 4 == 3
+        self.data_address = None
+        self.data_socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.data_socket.bind(("127.0.0.1", 0))
+        if self.is_spontaneous or index % 4 == 2:
+            self.set_data_address("127.0.0.1", grid.options.first_port - 1 - index)
+
+    def set_data_address(self, address, port):
+        """Sends data frames there over UDP. A multicast address is reached on loopback only."""
+        self.data_address = address, port
+        self.data_socket.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF,
+                                    socket.inet_aton("127.0.0.1"))
+        group = "" if address == "127.0.0.1" else f"&group={address}"
+        self.url = f"{self.url.partition('?')[0]}?local_port={port}{group}"
 
     def get_send_time_ns(self, sample_index):
         """Returns when the frame that completed a sample was sent."""
@@ -132,16 +144,16 @@ class PmuServer:
         self.last_command.raw = frame
         stream_id, command = struct.unpack(">4xH8xH2x", frame)
         assert stream_id == self.stream_id and binascii.crc_hqx(frame, 0xFFFF) == 0
-        if self.fixed_port:
+        if self.is_spontaneous:
             return
         if command == SEND_CONFIGURATION_2:
             self.send_data = None
             send_frame(self.encode_configuration())
         elif command == START_DATA:
-            self.send_data = send_frame
+            self.send_data = self.send_to_fixed_port if self.data_address else send_frame
 
     def send_to_fixed_port(self, frame):
-        self.socket.sendto(frame, ("127.0.0.1", self.fixed_port))
+        self.data_socket.sendto(frame, self.data_address)
 
     async def serve_connection(self, reader, writer):
         writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -170,7 +182,7 @@ class PmuServer:
             await asyncio.sleep((time_ns + REPORTING_LATENCY_NS - time.time_ns()) / 1e9)
             while self.grid.newest_index.value * SAMPLE_NS < time_ns:
                 await asyncio.sleep(0.001)
-            if self.fixed_port and frame_index % self.rate == 0:
+            if self.is_spontaneous and frame_index % self.rate == 0:
                 self.send_data = self.send_to_fixed_port
                 self.send_data(self.encode_configuration())
             fault = self.fault.value

@@ -53,6 +53,10 @@ TEST_F(PointMap, NamesTheLineAndCauseOfEachError) {
            {"discrete:0", "discrete:0:1", "line 2: closed_point must be"},
            {"input:9", "coil:9", "line 3: counter_point must be a whole register"},
            {"10.0.0.5", "10.0.0.500", "line 2: stream must be"},
+           {"10.0.0.7", "239.0.0.7", "line 3: stream must be"},
+           {"=5000", "=5000&group=10.0.0.1", "line 3: stream must be"},
+           {"=5000", "=0&group=239.0.0.1", "line 3: stream must be"},
+           {"502/1", "502/1?local_port=5", "line 2: breaker_device must be"},
            {"4712", "70000", "line 2: stream must be"},
            {"502/1", "502/250", "line 2: breaker_device must be"}}) {
     text = valid_text;
@@ -98,6 +102,16 @@ TEST_F(PointMap, RefusesALocalPortThatTwoStreamsOfOneHostShare) {
   EXPECT_EQ(list_feeders(select_host_points({rows}, {{Role::relay, 1}}).feeders),
             std::vector{FeederId{1}});
   EXPECT_THROW(select_host_points({rows}, {{Role::relay, 0}, {Role::relay, 1}}), InputError);
+}
+
+TEST_F(PointMap, MulticastStreamsShareAPort) {
+  text.replace(text.find("=5000"), 5, "=5000&group=239.1.2.3");
+  text.replace(text.find("/7,"), 2, "/7?local_port=5000&group=239.1.2.3");
+  const std::vector<FeederPoints> rows = parse_text();
+  EXPECT_EQ(rows[0].stream, (DeviceAddress{"tcp", "10.0.0.5", 4712, 7, 5000, "239.1.2.3"}));
+  EXPECT_FALSE(rows[0].stream.may_be_spontaneous());
+  EXPECT_TRUE(rows[1].stream.may_be_spontaneous());
+  EXPECT_EQ(select_host_points({rows}, {{Role::relay, 0}, {Role::relay, 1}}).feeders.size(), 2);
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ namespace {
 using testing::HasSubstr;
 
 TEST_F(StreamSessionTest, SavedConfigurationServesTheNextSessionUntilItChanges) {
-  rows[0].stream.local_port = 4713;
+  rows[0].stream = {"udp", "10.0.0.5", 4712, 7, 4713};
   start_session();
   const std::string saved_frame = output.configuration_frame.value();
   session.emplace(PointRows{rows}, options, now);
@@ -177,7 +177,7 @@ TEST_F(StreamSessionTest, OnlyAPmuThatAgreesWithTheSampleClockConfirmsIt) {
 }
 
 TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpInASilence) {
-  rows[0].stream.local_port = 4713;
+  rows[0].stream = {"udp", "10.0.0.5", 4712, 7, 4713};
   start_session();
   deliver_data(make_data());
   now += 3s;
@@ -199,7 +199,7 @@ TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpI
 }
 
 TEST_F(StreamSessionTest, RejectsASmallChangeOfScaleInASpontaneousStream) {
-  rows[0].stream.local_port = 4713;
+  rows[0].stream = {"udp", "10.0.0.5", 4712, 7, 4713};
   start_session();
   deliver_data(make_data());
   now += 3s;
@@ -212,7 +212,7 @@ TEST_F(StreamSessionTest, RejectsASmallChangeOfScaleInASpontaneousStream) {
 }
 
 TEST_F(StreamSessionTest, RejectsAChangeOfScaleThatTheLoadCouldHaveMadeInALongSilence) {
-  rows[0].stream.local_port = 4713;
+  rows[0].stream = {"udp", "10.0.0.5", 4712, 7, 4713};
   start_session();
   deliver_data(make_data());
   now += 2min;
@@ -228,7 +228,7 @@ TEST_F(StreamSessionTest, RejectsAChangeOfScaleThatTheLoadCouldHaveMadeInALongSi
 
 struct SpontaneousFlagTest : StreamSessionTest {
   SpontaneousFlagTest() {
-    rows[0].stream.local_port = 4713;
+    rows[0].stream = {"udp", "10.0.0.5", 4712, 7, 4713};
     start_session();
   }
 
@@ -410,6 +410,21 @@ TEST_F(StreamSessionTest, WaitsLongerForTheFirstFrame) {
   EXPECT_FALSE(session->needs_reconnection(now + 3s));
   deliver_data(make_data());
   EXPECT_TRUE(session->needs_reconnection(now + 1s));
+}
+
+TEST_F(StreamSessionTest, DatagramDoesNotInterruptAPartialTcpFrame) {
+  rows[0].stream.local_port = 5000;
+  start_session();
+  const std::string configuration =
+      encode_phasor_frame(PhasorFrameType::configuration_2, 7, now, make_configuration());
+  output = {};
+  deliver_bytes(configuration.substr(0, 30));
+  session->handle_datagram({now, now.time_since_epoch()},
+                           encode_phasor_frame(PhasorFrameType::data, 7, now, make_data()), output);
+  EXPECT_EQ(output.samples.size(), 1);
+  deliver_bytes(configuration.substr(30));
+  EXPECT_EQ(output.command_frames.size(), 1);
+  EXPECT_FALSE(output.configuration_frame);
 }
 
 }  // namespace

@@ -95,7 +95,7 @@ TEST_F(UnitChannelsTest, RepeatedFramesAreStaleUnlessPowerIsZero) {
 }
 
 TEST_F(UnitChannelsTest, SpontaneousPmuNeedsConfigurationAfterSilenceOrFlag) {
-  unit_rows[0].stream.local_port = 4713;
+  unit_rows[0].stream = {"udp", "10.0.0.5", 4712, 7, 4713};
   start_session();
   EXPECT_EQ(read_status(), UnitStatus::online);
   now += 2s;
