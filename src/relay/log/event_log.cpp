@@ -67,6 +67,7 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
   read_time_ = sample.time;
   const std::uint64_t unread_breakers = std::exchange(unknown_breakers_, sample.unknown_breakers);
   const std::uint64_t untimed_breakers = unread_breakers | sample.untimed_openings;
+  const std::uint64_t unconfirmed_breakers = unread_breakers & unsaved_counters_;
   states_.resize(get_opening_logs().size());
   if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
     for (std::size_t index = 0; index < logs_.size(); ++index) {
@@ -101,8 +102,11 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
       const bool is_explained = (sample.unexplained_openings >> index & 1) == 0;
       if (index == breaker_index_) {
         record = commands.describe_opening(previous_count, is_explained);
-        // A neighbour gave the command, and its record has the cause.
-        if (backup_commands != nullptr && is_explained && record.cause() == wire::CAUSE_EXTERNAL) {
+        // A neighbour's record has the cause of its command. A gateway with an empty disk shows
+        // count 0 until it has read the breaker, so its first opening can be an old one.
+        if (record.cause() == wire::CAUSE_EXTERNAL &&
+            ((backup_commands != nullptr && is_explained) ||
+             (unconfirmed_breakers >> index & 1) != 0)) {
           record.clear_cause();
         }
         // Without a measurement, the coordinators take the load from their tables.

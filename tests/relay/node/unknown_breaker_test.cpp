@@ -124,6 +124,23 @@ TEST_F(UnknownBreakerTest, DetailsFollowACorrectedCount) {
   }
 }
 
+TEST_F(UnknownBreakerTest, ShedFeederIsRestoredAfterItsGatewayLosesItsDisk) {
+  run_until_trip();
+  open_breaker(own_index);
+  frequency_hz = 50;
+  run_for(20s);
+  unknown_breakers = unsaved_counters = unexplained_openings = 1 << own_index;
+  breakers[own_index] = {0, false};
+  run_for(100ms);
+  unknown_breakers = unsaved_counters = 0;
+  breakers[own_index] = {1, true};
+  run_for(2s);
+  commands.clear();
+  deliver_message(make_order(true, 1));
+  ASSERT_EQ(commands.size(), 1);
+  EXPECT_EQ(commands[0].operation, BreakerOperation::close);
+}
+
 TEST_F(UnknownBreakerTest, LogsTheLoadFromBeforeItsCommand) {
   run_for(2s);
   const float expected_mw = reports.back().report.load_mw;
