@@ -21,6 +21,7 @@ endforeach()
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 install(FILES packaging/zomara@.service packaging/zomara-cleanup@.service
         DESTINATION lib/systemd/system)
+install(FILES packaging/goose.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/zomara)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Zomara Island Power <protection@zomara.example>")

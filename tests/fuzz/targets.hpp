@@ -18,11 +18,12 @@ struct FuzzTarget {
 std::vector<FuzzTarget> list_parser_targets();
 std::vector<FuzzTarget> list_node_targets();
 FuzzTarget make_iec104_target();
+std::vector<FuzzTarget> list_goose_targets();
 
 inline std::vector<FuzzTarget> list_fuzz_targets() {
   std::vector<FuzzTarget> targets = list_parser_targets();
-  for (const FuzzTarget& target : list_node_targets()) {
-    targets.push_back(target);
+  for (const auto& others : {list_node_targets(), list_goose_targets()}) {
+    targets.insert(targets.end(), others.begin(), others.end());
   }
   targets.push_back(make_iec104_target());
   return targets;

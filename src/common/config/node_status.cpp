@@ -38,7 +38,8 @@ std::set<fs::path> list_startup_files(const NodeConfig& config) {
   if (role == Role::coordinator || role == Role::concentrator || role == Role::plant ||
       operates_devices(config)) {
     for (const fs::directory_entry& entry : fs::directory_iterator(config.grid_directory)) {
-      if (entry.path().extension() == ".csv") {
+      if (entry.path().extension() == ".csv" ||
+          (operates_devices(config) && entry.path().extension() == ".json")) {
         paths.insert(entry.path());
       }
     }

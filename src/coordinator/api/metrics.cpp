@@ -96,6 +96,9 @@ void add_node_counters(const ApiRequest& request, Scrape& scrape) {
     scrape.add_counter("api_responses_total", "API responses by HTTP status.", count,
                        {{"status", std::to_string(status)}});
   }
+  for (const auto& [node, counts] : request.coordinator.get_devices().get_event_counts()) {
+    scrape.add_counters(node, counts);
+  }
   std::uint32_t index = 0;
   for (const auto& concentrator : request.coordinator.get_fleet().get_concentrators()) {
     scrape.add_counters({Role::concentrator, index++}, concentrator.counters);

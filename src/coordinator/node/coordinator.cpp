@@ -126,6 +126,11 @@ struct Coordinator::Implementation {
     if (sender.role == Role::plant || sender.role == Role::coordinator) {
       return node.add_telemetry_part(now.grid, message.unit_telemetry());
     }
+    if (sender.role == Role::devices && message.has_goose_report()) {
+      node.devices.add_goose_report(now.grid, sender, message.goose_report(),
+                                    node.config.grid->lines.size());
+      return true;
+    }
     if (sender.role == Role::devices) {
       return message.has_device_fault()
                  ? node.devices.add_fault(now.grid, message.device_fault(), node.fleet)
@@ -311,6 +316,8 @@ CoordinatorStatus Coordinator::get_status(Now now) const {
 }
 
 const CommittedState& Coordinator::get_state() const { return implementation_->node.get_state(); }
+
+const DeviceMonitor& Coordinator::get_devices() const { return implementation_->node.devices; }
 
 const FleetState& Coordinator::get_fleet() const { return implementation_->node.fleet; }
 

@@ -10,6 +10,7 @@
 #include "coordinator/node/alarms.hpp"
 #include "coordinator/node/command.hpp"
 #include "coordinator/node/coverage.hpp"
+#include "coordinator/node/device_monitor.hpp"
 #include "coordinator/node/driver.hpp"
 #include "coordinator/node/frequency_monitor.hpp"
 #include "coordinator/node/last_known_positions.hpp"
@@ -76,6 +77,7 @@ class Coordinator {
   /// The committed time of `advance_event_cursor`.
   std::optional<GridTime> find_event_cursor(const std::string& master) const;
   const FleetState& get_fleet() const;
+  const DeviceMonitor& get_devices() const;
   const FrequencyMonitor& get_frequency_monitor() const;
   const wire::SwitchingState& get_switching_state() const;
   SwitchingContext make_switching_context(Now now) const;

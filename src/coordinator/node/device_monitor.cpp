@@ -108,6 +108,23 @@ void DeviceMonitor::fill_counters(wire::BreakerStates& response) const {
   }
 }
 
+void DeviceMonitor::add_goose_report(GridTime now, NodeId sender, const wire::GooseReport& report,
+                                     std::size_t line_count) {
+  for (const std::uint32_t line : report.open_lines()) {
+    if (line < line_count) {
+      open_lines_[line] = now + fault_lifetime;
+    }
+  }
+  auto& counts = event_counts_[sender] = {};
+  for (const auto& [cause, count] : report.rejection_counts()) {
+    counts["goose_frames_" + cause] = count;
+  }
+}
+
+std::vector<std::uint32_t> DeviceMonitor::list_open_lines(GridTime now) const {
+  return list_unexpired_keys(open_lines_, now);
+}
+
 bool fill_breaker_states(const EventLog& log, const FleetState& fleet, const AlarmRecords& alarms,
                          wire::BreakerStates& states) {
   for (wire::BreakerSummary& breaker : *states.mutable_breakers()) {

@@ -12,7 +12,7 @@
 
 namespace zomara {
 
-/// The device faults and the breaker counters that hosts have lately reported.
+/// The device faults, breaker counters and open lines that hosts have lately reported.
 class DeviceMonitor {
  public:
   /// Marks the feeders of a breaker device's fault in `fleet`. Returns false if `fault` is invalid.
@@ -28,6 +28,14 @@ class DeviceMonitor {
   /// is moving to another host is cut off, so only its gateway reports its last openings.
   void fill_counters(wire::BreakerStates& response) const;
 
+  /// Ignores the lines from `line_count` on, which a later revision has added.
+  void add_goose_report(GridTime now, NodeId sender, const wire::GooseReport& report,
+                        std::size_t line_count);
+  /// Returns the lines of which a gateway reports an open breaker, ascending.
+  std::vector<std::uint32_t> list_open_lines(GridTime now) const;
+  using EventCounts = std::map<NodeId, std::map<std::string, std::uint64_t>>;
+  const EventCounts& get_event_counts() const { return event_counts_; }
+
  private:
   /// The values are expiry times.
   struct Faults {
@@ -37,6 +45,8 @@ class DeviceMonitor {
 
   std::array<Faults, wire::DeviceKind_ARRAYSIZE> faults_;
   std::map<std::uint32_t, wire::BreakerCounter> counters_;  ///< By feeder.
+  std::map<std::uint32_t, GridTime> open_lines_;            ///< The values are expiry times.
+  EventCounts event_counts_;
 };
 
 using AlarmRecords = google::protobuf::RepeatedPtrField<stored::AlarmRecord>;

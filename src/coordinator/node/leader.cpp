@@ -42,12 +42,15 @@ void add_inertia(const Observations& node, WriteBatch& batch) {
 }
 
 /// A leader that missed the newest telemetry keeps the stored line status.
-void add_open_lines(const Observations& node, WriteBatch& batch) {
+void add_open_lines(GridTime now, const Observations& node, WriteBatch& batch) {
   const Grid& grid = *node.config.grid;
+  LineIndexes open_lines;
+  std::ranges::set_union(node.open_lines, node.devices.list_open_lines(now),
+                         std::back_inserter(open_lines));
   if (node.open_lines_time >= node.units.get_state().measured_time &&
-      node.open_lines != find_lines(grid, node.get_state().settings.open_lines())) {
+      open_lines != find_lines(grid, node.get_state().settings.open_lines())) {
     stored::Settings settings = node.get_state().settings;
-    *settings.mutable_open_lines() = get_line_names(grid, node.open_lines);
+    *settings.mutable_open_lines() = get_line_names(grid, open_lines);
     batch.push_back({Stream::settings, settings.SerializeAsString()});
   }
 }
@@ -139,7 +142,7 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
     return batch;
   }
   switching_step_time_ = now;
-  add_open_lines(node_, batch);
+  add_open_lines(now, node_, batch);
   if (wire::SwitchingState state = node_.switching;
       discard_future_confirmations(now, state) || is_switching_active(state)) {
     const std::vector<SwitchingResult> answers =

@@ -20,6 +20,10 @@ class CoordinatorLink {
   void add_fault(wire::DeviceKind kind, DeviceFault fault);
   /// Adds `counters` to the next report, for a gateway that takes over their breakers.
   void add_counters(const std::vector<wire::BreakerCounter>& counters);
+  /// Adds `message` to the next report.
+  void add_message(const std::shared_ptr<const wire::Message>& message) {
+    send_to_each(coordinators_, message, outbox_);
+  }
   /// Sends a heartbeat, and the added faults and counters. Logs each fault's start and end.
   void send_report(Now now);
   void request_confirmations(Now now, const BreakerBank& bank);

@@ -62,11 +62,12 @@ std::map<FeederId, double> list_peak_loads(const Grid& grid, const std::vector<F
 class DeviceDaemon {
  public:
   DeviceDaemon(const NodeConfig& config, const Grid& grid, const PointRows& rows, UtcClock& clock,
-               CoordinatorLink& link)
+               CoordinatorLink& link, GooseStation& goose)
       : config_(config),
         feeders_(list_feeders(rows.feeders)),
         clock_(clock),
         link_(link),
+        goose_(goose),
         bank_(config.data_directory, list_peak_loads(grid, feeders_)) {
     for (const FeederId feeder : feeders_) {
       bank_.update_tracker(
@@ -77,7 +78,7 @@ class DeviceDaemon {
     for (const auto& [address, group] : group_points(rows.feeders, &FeederPoints::breaker_device)) {
       BreakerGroup& device = devices_.emplace_back(
           grid, [&clock] { return clock.get_now().grid; }, bank_,
-          std::bind_front(make_breaker_driver, group));
+          std::bind_front(make_breaker_driver, group, std::ref(goose)));
       for (const FeederPoints& row : group) {
         device_by_feeder_[row.feeder] = &device;
       }
@@ -101,6 +102,7 @@ class DeviceDaemon {
       lock.record_progress();
       const Now now = clock_.get_now();
       clock_.slew_clock();
+      goose_.receive_statuses(now.grid);
       std::ranges::for_each(streams_, &TelemetrySource::maintain_connection);
       unit_publisher_.fill_missing_samples(now.grid);
       publisher_.fill_missing_samples(now.grid);
@@ -109,6 +111,7 @@ class DeviceDaemon {
       if (now.monotonic >= report_time) {
         report_time = now.monotonic + CoordinatorLink::report_period;
         link_.add_counters(bank_.list_counters(now.grid));
+        goose_.add_report(now.grid, link_);
         report_faults(now);
         link_.request_confirmations(now, bank_);
         check_clock(now);
@@ -144,10 +147,13 @@ class DeviceDaemon {
         rows.feeders.empty()
             ? std::nullopt
             : std::optional(publisher_.add_stream(list_feeders(rows.feeders), now));
-    return [this, feeder_stream_index,
+    return [this, feeder_stream_index, units = rows.units,
             unit_stream_index =
                 unit_publisher_.add_stream(rows.units, now)](const StreamSample& sample) {
-      unit_publisher_.publish_sample(unit_stream_index, sample);
+      unit_publisher_.publish_sample(
+          unit_stream_index,
+          {.time = sample.time,
+           .units = goose_.apply_statuses(clock_.get_now().grid, units, sample)});
       if (feeder_stream_index) {
         publish_sample(*feeder_stream_index, sample);
       }
@@ -234,6 +240,7 @@ class DeviceDaemon {
   UtcClock& clock_;
   ClockResetTimer clock_reset_timer_;
   CoordinatorLink& link_;
+  GooseStation& goose_;
   BreakerBank bank_;
   UnitPublisher unit_publisher_{config_.runtime_directory};
   SamplePublisher publisher_{*layout_, bank_};
@@ -245,9 +252,11 @@ class DeviceDaemon {
 };
 
 /// Runs as the standby. Returns false if a stop is requested first.
-bool wait_for_lock(GatewayLock& lock, const UtcClock& clock, CoordinatorLink& link) {
+bool wait_for_lock(GatewayLock& lock, const UtcClock& clock, CoordinatorLink& link,
+                   GooseStation& goose) {
   PeriodicTimer timer(CoordinatorLink::report_period);
   while (!lock.try_acquire()) {
+    goose.receive_as_standby(clock.get_now().grid);
     if (const Now now = clock.get_now(); timer.consume_expiry(now)) {
       link.send_report(now);
     }
@@ -266,9 +275,12 @@ void serve_devices(const NodeConfig& config) {
   const PointRows rows = load_host_points(config, grid);
   UtcClock clock(config.runtime_directory);
   CoordinatorLink link(config, clock.get_now().grid);
-  GatewayLock lock(config.runtime_directory);
-  if (wait_for_lock(lock, clock, link)) {
-    DeviceDaemon(config, grid, rows, clock, link).run_loop(lock);
+  GooseStation goose(config, rows);
+  // The kernel takes tens of milliseconds to close raw sockets, which no successor needs.
+  GatewayLock lock(config.runtime_directory,
+                   goose.is_configured() ? GatewayLock::poll_period : GatewayLock::stall_timeout);
+  if (wait_for_lock(lock, clock, link, goose)) {
+    DeviceDaemon(config, grid, rows, clock, link, goose).run_loop(lock);
   }
 }
 

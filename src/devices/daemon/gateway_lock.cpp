@@ -14,8 +14,9 @@
 
 namespace zomara {
 
-GatewayLock::GatewayLock(const std::filesystem::path& runtime_directory)
-    : progress_(map_shared_file<Progress>(runtime_directory / "devices-progress")) {
+GatewayLock::GatewayLock(const std::filesystem::path& runtime_directory, Duration exit_timeout)
+    : exit_timeout_(exit_timeout),
+      progress_(map_shared_file<Progress>(runtime_directory / "devices-progress")) {
   const std::filesystem::path path = runtime_directory / "devices-lock";
   lock_file_ = FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!lock_file_.is_valid()) {
@@ -31,7 +32,7 @@ bool GatewayLock::try_acquire() {
     const FileDescriptor holder(
         static_cast<int>(::syscall(SYS_pidfd_open, observed_progress_.first, 0)));
     if (holder.is_valid()) {
-      wait_until_readable({holder.get()}, std::chrono::steady_clock::now() + stall_timeout);
+      wait_until_readable({holder.get()}, std::chrono::steady_clock::now() + exit_timeout_);
     }
     return true;
   }

@@ -20,7 +20,9 @@ class GatewayLock {
   /// Applies until the holder's first `record_progress`.
   static constexpr Duration startup_timeout = 2s;
 
-  explicit GatewayLock(const std::filesystem::path& runtime_directory);
+  /// `exit_timeout` limits the wait for the previous holder to close its ports and connections.
+  explicit GatewayLock(const std::filesystem::path& runtime_directory,
+                       Duration exit_timeout = stall_timeout);
 
   /// The standby calls it every `poll_period` until it returns true. It kills a holder that has
   /// stalled. Timeouts are counted in calls, so a pause of the whole host kills no process.
@@ -38,6 +40,7 @@ class GatewayLock {
     std::atomic<pid_t> pid;  ///< Of the process that last incremented `count`.
   };
 
+  Duration exit_timeout_;
   std::shared_ptr<Progress> progress_;
   FileDescriptor lock_file_;
   pid_t pid_ = ::getpid();

@@ -6,7 +6,10 @@
 namespace zomara {
 
 std::unique_ptr<BreakerDriver> make_breaker_driver(const std::vector<FeederPoints>& rows,
-                                                   BreakerPort& port) {
+                                                   GooseStation& goose, BreakerPort& port) {
+  if (rows.front().goose_breaker) {
+    return goose.make_driver(port);
+  }
   return std::make_unique<ModbusDriver>(rows, port, connect_modbus_device);
 }
 

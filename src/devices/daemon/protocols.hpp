@@ -6,6 +6,7 @@
 
 #include "common/config/node_config.hpp"
 #include "devices/breakers/breaker_driver.hpp"
+#include "devices/daemon/goose_station.hpp"
 #include "devices/daemon/utc_clock.hpp"
 #include "devices/points/host_points.hpp"
 #include "devices/streams/telemetry_source.hpp"
@@ -16,7 +17,7 @@ namespace zomara {
 
 /// Every row of `rows` names the same `breaker_device`.
 std::unique_ptr<BreakerDriver> make_breaker_driver(const std::vector<FeederPoints>& rows,
-                                                   BreakerPort& port);
+                                                   GooseStation& goose, BreakerPort& port);
 
 /// Every row of `rows` names the same `stream`.
 std::unique_ptr<TelemetrySource> make_telemetry_source(

@@ -64,7 +64,8 @@ void StreamClient::save_configuration(const std::string& frame) {
 }
 
 void StreamClient::maintain_connection() {
-  if (!session_.needs_reconnection(clock_.get_now().grid)) {
+  if (!std::exchange(is_port_in_use_, false) &&
+      !session_.needs_reconnection(clock_.get_now().grid)) {
     return;
   }
   output_ = {};
@@ -81,6 +82,7 @@ void StreamClient::maintain_connection() {
     }
   } catch (const boost::system::system_error& error) {
     session_.set_fault_cause(error.what());
+    is_port_in_use_ = error.code() == asio::error::address_in_use;
   }
 }
 

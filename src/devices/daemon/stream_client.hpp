@@ -49,6 +49,7 @@ class StreamClient : public TelemetrySource {
   StreamOutput output_;
   bool is_tcp_;
   bool is_connecting_ = false;
+  bool is_port_in_use_ = false;  ///< The previous gateway may be about to release it.
   boost::asio::ip::udp::endpoint device_;
   boost::asio::ip::udp::endpoint sender_;
   boost::asio::ip::tcp::socket tcp_socket_;

@@ -39,6 +39,12 @@ std::map<DeviceAddress, PointRows> group_by_stream(const PointRows& rows) {
   return groups;
 }
 
+PointRows select_goose_points(PointRows rows) {
+  std::erase_if(rows.feeders, [](const FeederPoints& row) { return !row.goose_breaker; });
+  std::erase_if(rows.units, [](const UnitPoints& row) { return !row.status_point; });
+  return rows;
+}
+
 PointRows select_host_points(const PointRows& rows, const std::vector<NodeId>& nodes) {
   const std::set<NodeId> host_nodes(nodes.begin(), nodes.end());
   PointRows selected;

@@ -22,6 +22,9 @@ struct PointRows {
 
 std::map<DeviceAddress, PointRows> group_by_stream(const PointRows& rows);
 
+/// Returns the rows that have GOOSE points.
+PointRows select_goose_points(PointRows rows);
+
 /// Returns the rows of the relays and meters among one host's `nodes`. Throws `InputError` if that
 /// host cannot open all of their connections.
 PointRows select_host_points(const PointRows& rows, const std::vector<NodeId>& nodes);

@@ -53,10 +53,25 @@ DeviceAddress read_address(const CsvRow& row, std::string_view column, bool is_m
   }
   row.throw_error(fmt::format(
       "{} must be {}, got \"{}\"", column,
-      is_modbus ? "modbus://IPV4:PORT/UNIT with a unit of 0 to 247 or 255"
+      is_modbus ? "modbus://IPV4:PORT/UNIT with a unit of 0 to 247 or 255, or goose"
                 : "tcp://IPV4:PORT/IDCODE or udp://IPV4:PORT/IDCODE with the device's own "
                   "address, and optionally ?local_port=PORT[&group=MULTICAST_IPV4]",
       row.get_text(column)));
+}
+
+GoosePoint read_goose_point(const CsvRow& row, std::string_view column,
+                            std::string_view other_values) {
+  constexpr std::size_t max_cell_size = 200;
+  static const std::regex pattern(R"((not +)?(\w+/\w+(?:\.\w+)+))", std::regex::icase);
+  const std::string& text = row.get_text(column);
+  std::smatch match;
+  if (text.size() > max_cell_size || !std::regex_match(text, match, pattern)) {
+    row.throw_error(fmt::format(
+        R"({} must be {}an IEC 61850 reference such as "BAY1CTRL/XCBR1.Pos" or "not BAY1CTRL/XCBR1.Loc", got "{}")",
+        column, other_values, text));
+  }
+  return {match[2], match[1].matched,
+          fmt::format("{} line {}: {}", row.layout->file_name, row.line, column)};
 }
 
 std::string read_pmu_name(const CsvRow& row, std::string_view column) {

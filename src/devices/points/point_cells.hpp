@@ -11,6 +11,10 @@ namespace zomara {
 
 DeviceAddress read_address(const CsvRow& row, std::string_view column, bool is_modbus);
 
+/// `other_values` begins the list of valid values in an error.
+GoosePoint read_goose_point(const CsvRow& row, std::string_view column,
+                            std::string_view other_values = {});
+
 /// Reads the name of a station or a channel.
 std::string read_pmu_name(const CsvRow& row, std::string_view column);
 

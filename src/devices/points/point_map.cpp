@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <map>
 #include <regex>
 
@@ -16,8 +17,7 @@ namespace {
 constexpr std::array<std::string_view, 4> table_names = {"coil", "discrete", "holding", "input"};
 
 /// `other_values` begins the list of valid values in an error.
-ModbusPoint read_point(const CsvRow& row, std::string_view column,
-                       std::string_view other_values = {}) {
+ModbusPoint read_point(const CsvRow& row, std::string_view column, std::string_view other_values) {
   static const std::regex pattern(R"((coil|discrete|holding|input):(\d{1,5})(?::(\d|1[0-5]))?)");
   const std::string text = to_lower_case(row.get_text(column));
   std::smatch match;
@@ -52,34 +52,52 @@ MeasurementPoints read_measurement_points(const CsvRow& row) {
   return points;
 }
 
-/// Returns nothing for an empty cell, or for a contact that interrupts the close circuit itself.
-std::optional<ModbusPoint> read_supervision_point(const CsvRow& row, std::string_view column) {
-  if (!row.has_value(column) || equals_ignoring_case(row.get_text(column), "interlocked")) {
-    return std::nullopt;
-  }
-  return read_point(row, column, "interlocked, ");
-}
-
-BreakerPoints read_breaker_points(const CsvRow& row, bool is_sheddable) {
-  BreakerPoints points{.closed = read_point(row, "closed_point")};
-  if (row.has_value("open_point")) {
-    points.open = read_point(row, "open_point");
-  }
-  if (row.has_value("counter_point")) {
-    points.counter = read_point(row, "counter_point");
-    if (points.counter->table < ModbusTable::holding || points.counter->mask != 0xffff) {
-      row.throw_error(fmt::format("counter_point must be a whole register, got \"{}\"",
-                                  row.get_text("counter_point")));
+/// `read_input` takes a column and the `other_values` of `read_point`, and `read_output` a column.
+template <typename Points>
+Points read_breaker_points(const CsvRow& row, bool is_sheddable, const auto& read_input,
+                           const auto& read_output) {
+  Points points{.closed = read_input("closed_point", "")};
+  for (const auto& [column, input] :
+       {std::pair{"open_point", &points.open}, {"counter_point", &points.counter}}) {
+    if (row.has_value(column)) {
+      *input = read_input(column, "");
     }
   }
-  points.remote = read_supervision_point(row, "remote_point");
-  points.lockout = read_supervision_point(row, "lockout_point");
+  for (const auto& [column, input] :
+       {std::pair{"remote_point", &points.remote}, {"lockout_point", &points.lockout}}) {
+    // An interlocked contact interrupts the close circuit itself.
+    if (row.has_value(column) && !equals_ignoring_case(row.get_text(column), "interlocked")) {
+      *input = read_input(column, "interlocked, ");
+    }
+  }
   points.is_close_supervised = row.has_value("remote_point") && row.has_value("lockout_point");
   if (is_sheddable) {
-    points.trip_coil = row.get_integer("trip_coil", {0, 65535});
-    points.close_coil = row.get_integer("close_coil", {0, 65535});
+    points.trip_coil = read_output("trip_coil");
+    points.close_coil = read_output("close_coil");
   }
   return points;
+}
+
+void read_breaker(const CsvRow& row, bool is_sheddable, FeederPoints& points) {
+  if (equals_ignoring_case(row.get_text("breaker_device"), "goose")) {
+    const auto read_reference = [&](std::string_view column, std::string_view other_values = {}) {
+      return read_goose_point(row, column, other_values);
+    };
+    points.breaker_device.scheme = "goose";
+    points.goose_breaker =
+        read_breaker_points<GooseBreakerPoints>(row, is_sheddable, read_reference, read_reference);
+    return;
+  }
+  points.breaker_device = read_address(row, "breaker_device", true);
+  points.breaker = read_breaker_points<BreakerPoints>(
+      row, is_sheddable, std::bind_front(read_point, std::cref(row)), [&](std::string_view column) {
+        return row.get_integer(column, {0, 65535});
+      });
+  if (const auto& counter = points.breaker.counter;
+      counter && (counter->table < ModbusTable::holding || counter->mask != 0xffff)) {
+    row.throw_error(fmt::format("counter_point must be a whole register, got \"{}\"",
+                                row.get_text("counter_point")));
+  }
 }
 
 /// Names what `points` must not share. A copied row would otherwise operate another feeder's
@@ -91,6 +109,10 @@ std::vector<std::string> list_exclusive_resources(const CsvRow& row, const Feede
       "feeder " + grid[points.feeder].name,
       to_lower_case(fmt::format(R"(channel "{}" of station "{}" of {})", measurement.load_channel,
                                 measurement.station, to_string(points.stream)))};
+  // A GOOSE reference is unique only within its SCD file, whose import checks it.
+  if (points.goose_breaker) {
+    return names;
+  }
   // Units 0 and 255 both address the TCP server itself.
   DeviceAddress device = points.breaker_device;
   device.id = device.id == 0 ? 255 : device.id;
@@ -133,16 +155,6 @@ std::string to_string(const DeviceAddress& device) {
   return fmt::format("{}://{}:{}/{}", device.scheme, device.address, device.port, device.id);
 }
 
-std::vector<ModbusPoint> BreakerPoints::list_inputs() const {
-  std::vector<ModbusPoint> points = {closed};
-  for (const auto& point : {open, counter, remote, lockout}) {
-    if (point) {
-      points.push_back(*point);
-    }
-  }
-  return points;
-}
-
 std::vector<FeederPoints> parse_point_map(std::string_view text, const std::string& file_name,
                                           const Grid& grid) {
   const FeederNames names(grid);
@@ -158,9 +170,8 @@ std::vector<FeederPoints> parse_point_map(std::string_view text, const std::stri
     if (grid[feeder].is_retired) {
       continue;
     }
-    rows.push_back({feeder, read_address(row, "stream", false), read_measurement_points(row),
-                    read_address(row, "breaker_device", true),
-                    read_breaker_points(row, grid[feeder].is_sheddable)});
+    rows.push_back({feeder, read_address(row, "stream", false), read_measurement_points(row)});
+    read_breaker(row, grid[feeder].is_sheddable, rows.back());
     claim_resources(row, list_exclusive_resources(row, rows.back(), grid), resource_lines);
   }
   for (const Feeder& feeder : grid.feeders) {

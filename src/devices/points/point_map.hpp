@@ -15,7 +15,7 @@ namespace zomara {
 inline constexpr std::string_view point_map_file_name = "points.csv";
 
 struct DeviceAddress {
-  std::string scheme;   ///< "tcp", "udp" or "modbus".
+  std::string scheme;   ///< "tcp", "udp", "modbus", or "goose" with no other field.
   std::string address;  ///< IPv4, dotted.
   std::uint16_t port = 0;
   std::uint16_t id = 0;          ///< A stream's IDCODE, or a Modbus unit id.
@@ -53,19 +53,39 @@ struct ModbusPoint {
   auto operator<=>(const ModbusPoint&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
-struct BreakerPoints {
-  ModbusPoint closed;               ///< The 52a contact.
-  std::optional<ModbusPoint> open;  ///< The 52b contact.
-  std::optional<ModbusPoint> counter;
-  std::optional<std::uint16_t> trip_coil;
-  std::optional<std::uint16_t> close_coil;
-  std::optional<ModbusPoint> remote;   ///< It is on while the breaker is under remote control.
-  std::optional<ModbusPoint> lockout;  ///< It is on from a protection's trip until its reset.
+/// A data object or attribute of IEC 61850.
+struct GoosePoint {
+  std::string reference;  ///< Such as "BAY1CTRL/XCBR1.Pos".
+  bool is_inverted = false;
+  std::string origin;  ///< "FILE line N: COLUMN", for errors.
+};
+
+/// The inputs and outputs of one breaker, in some protocol's addresses.
+template <typename Input, typename Output>
+struct BreakerSignals {
+  Input closed;               ///< The 52a contact.
+  std::optional<Input> open;  ///< The 52b contact.
+  std::optional<Input> counter;
+  std::optional<Output> trip_coil;
+  std::optional<Output> close_coil;
+  std::optional<Input> remote;   ///< It is on while the breaker is under remote control.
+  std::optional<Input> lockout;  ///< It is on from a protection's trip until its reset.
   /// Each of those two is mapped, or is declared to interrupt the close circuit.
   bool is_close_supervised = false;
 
-  std::vector<ModbusPoint> list_inputs() const;
+  std::vector<Input> list_inputs() const {
+    std::vector<Input> inputs = {closed};
+    for (const auto& input : {open, counter, remote, lockout}) {
+      if (input) {
+        inputs.push_back(*input);
+      }
+    }
+    return inputs;
+  }
 };
+
+using BreakerPoints = BreakerSignals<ModbusPoint, std::uint16_t>;
+using GooseBreakerPoints = BreakerSignals<GoosePoint, GoosePoint>;
 
 /// One row of the point map.
 struct FeederPoints {
@@ -74,6 +94,7 @@ struct FeederPoints {
   MeasurementPoints measurement;
   DeviceAddress breaker_device;
   BreakerPoints breaker;
+  std::optional<GooseBreakerPoints> goose_breaker;  ///< It replaces `breaker`.
 };
 
 /// Parses the file of docs/commissioning.md. Throws `InputError` with the file, line and cause.

@@ -27,8 +27,15 @@ UnitPoints read_unit_points(const CsvRow& row, const Grid& grid) {
       .mw_channel = read_optional_name("mw_channel"),
       .mvar_channel = read_optional_name("mvar_channel"),
       .power_scale = row.find_number("power_scale", {-1e9, 1e9}).value_or(1),
-      .status_channel = read_pmu_name(row, "status_channel"),
+      .status_channel = read_optional_name("status_channel"),
       .is_status_inverted = row.has_value("status_inverted") && row.get_boolean("status_inverted")};
+  if (row.has_value("status_point") == row.has_value("status_channel")) {
+    row.throw_error("status_channel or status_point is needed, but not both");
+  }
+  if (row.has_value("status_point")) {
+    points.status_point = read_goose_point(row, "status_point");
+    points.status_point->is_inverted ^= points.is_status_inverted;
+  }
   const bool has_phasors = points.has_phasors();
   if (points.current_channel.empty() == has_phasors || points.mw_channel.empty() != has_phasors ||
       points.mvar_channel.empty() != has_phasors) {
@@ -62,9 +69,10 @@ std::vector<UnitPoints> parse_unit_point_map(std::string_view text, const std::s
                                              const Grid& grid) {
   std::vector<UnitPoints> rows;
   std::map<std::string, std::size_t> resource_lines;
-  for (const CsvRow& row : parse_csv(text, file_name, {"unit", "stream", "status_channel"},
-                                     {"station", "voltage_channel", "current_channel", "mw_channel",
-                                      "mvar_channel", "power_scale", "status_inverted"})) {
+  for (const CsvRow& row :
+       parse_csv(text, file_name, {"unit", "stream"},
+                 {"station", "voltage_channel", "current_channel", "mw_channel", "mvar_channel",
+                  "power_scale", "status_channel", "status_inverted", "status_point"})) {
     claim_resources(row, list_exclusive_resources(rows.emplace_back(read_unit_points(row, grid))),
                     resource_lines);
   }

@@ -20,6 +20,7 @@ struct UnitPoints {
   double power_scale = 1;
   std::string status_channel;       ///< A digital input that is 1 while the breaker is closed.
   bool is_status_inverted = false;  ///< It is 0 instead.
+  std::optional<GoosePoint> status_point;  ///< It replaces those two.
 
   bool has_phasors() const { return !voltage_channel.empty(); }
 };

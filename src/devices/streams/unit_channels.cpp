@@ -1,5 +1,7 @@
 #include "devices/streams/unit_channels.hpp"
 
+#include <algorithm>
+
 #include "devices/points/device_fault.hpp"
 #include "devices/streams/configuration_guard.hpp"
 #include "devices/streams/frame_fields.hpp"
@@ -28,6 +30,10 @@ StationLayout select_channels(const StreamConfiguration& configuration, const Un
     station.channels = std::vector{
         get_channel("mw_channel", points.mw_channel, ChannelKind::analog, "an analog value"),
         get_channel("mvar_channel", points.mvar_channel, ChannelKind::analog, "an analog value")};
+  }
+  if (points.status_point) {
+    station.inputs.clear();
+    return station;
   }
   station.inputs =
       std::vector{get_unique_item(station.inputs, "status_channel", points.status_channel)};
@@ -115,10 +121,11 @@ UnitSample UnitChannels::read_sample(GridTime now, const PhasorFrame& frame, Cha
     return reject_sample("frames repeat the same values");
   }
   channel.invalid_cause.clear();
-  const DigitalLayout& input = station.inputs.front();
-  const bool is_set = (FieldReader(frame.body.substr(input.offset)).read_integer<std::uint16_t>() &
-                       input.mask) != 0;
-  return {is_set != channel.points.is_status_inverted ? UnitStatus::online : UnitStatus::offline,
+  const bool is_closed = std::ranges::all_of(station.inputs, [&](const DigitalLayout& input) {
+    const auto word = FieldReader(frame.body.substr(input.offset)).read_integer<std::uint16_t>();
+    return ((word & input.mask) != 0) != channel.points.is_status_inverted;
+  });
+  return {is_closed ? UnitStatus::online : UnitStatus::offline,
           static_cast<float>(power_mva.real()), static_cast<float>(power_mva.imag())};
 }
 

@@ -10,7 +10,7 @@
 namespace zomara {
 
 /// Extracts the samples of one stream's units. Whatever is in doubt has an unknown status, so that
-/// no fault of a stream reads as a trip.
+/// no fault of a stream reads as a trip. A valid sample of a unit with a `status_point` is online.
 class UnitChannels {
  public:
   UnitChannels(const std::vector<UnitPoints>& rows, GridTime now);
@@ -30,7 +30,8 @@ class UnitChannels {
 
  private:
   struct Binding {
-    /// Its channels are the voltage and the current, or MW and Mvar. Its one input is the status.
+    /// Its channels are the voltage and the current, or MW and Mvar. Its input, if any, is the
+    /// status.
     StationLayout station;
     std::string error;  ///< Why the configuration cannot serve the unit; empty if it can.
   };

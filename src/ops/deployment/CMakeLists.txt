@@ -1,2 +1,2 @@
 zomara_add_library(deployment PUBLIC zomara::config
-                   PRIVATE zomara::etcd zomara::points zomara::decision OpenSSL::Crypto)
+                   PRIVATE zomara::etcd zomara::scl zomara::decision OpenSSL::Crypto)

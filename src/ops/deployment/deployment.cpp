@@ -14,7 +14,7 @@
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
 #include "common/transport/routes.hpp"
-#include "devices/points/host_points.hpp"
+#include "ops/deployment/goose_planner.hpp"
 #include "ops/deployment/revision.hpp"
 #include "ops/deployment/unique_name.hpp"
 
@@ -48,7 +48,8 @@ class DeploymentReader {
       : path_(path),
         previous_(previous),
         root_(TomlTable::load(path)),
-        tables_(root_.get_tables("host")) {
+        tables_(root_.get_tables("host")),
+        goose_(path, root_) {
     deployment_.grid_directory = read_path_field(root_, "grid", path);
     point_map_path_ = read_path_field(root_, "points", path);
     unit_point_map_path_ = read_path_field(root_, "unit_points", path);
@@ -154,6 +155,7 @@ class DeploymentReader {
     host.first_port = table.get_integer("first_port", {1024, 65535}, default_first_port);
     deployment_.hosts.push_back(std::move(host));
     read_roles(table);
+    goose_.add_host(table);
     table.reject_unknown_keys();
   }
 
@@ -298,10 +300,11 @@ class DeploymentReader {
     for (const UnitPoints& row : rows.units) {
       add_meter(row.unit);
     }
+    std::vector<PointRows> host_rows;
     for (std::uint32_t index = 0; index < deployment_.hosts.size(); ++index) {
       std::vector<NodeId>& nodes = deployment_.hosts[index].nodes;
       try {
-        select_host_points(rows, nodes);
+        host_rows.push_back(select_host_points(rows, nodes));
       } catch (const InputError& error) {
         tables_[index].throw_error("name", error.what());
       }
@@ -311,6 +314,7 @@ class DeploymentReader {
         nodes.push_back({Role::devices, std::uint32_t{max_host_count} + host_index});  // A standby.
       }
     }
+    goose_.configure_hosts(host_rows, deployment_);
   }
 
   void check_ports() const {
@@ -334,6 +338,7 @@ class DeploymentReader {
   const Deployment& previous_;
   TomlTable root_;
   std::vector<TomlTable> tables_;
+  GoosePlanner goose_;
   Deployment deployment_;
   std::filesystem::path point_map_path_;
   std::filesystem::path unit_point_map_path_;

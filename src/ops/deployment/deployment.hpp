@@ -24,6 +24,7 @@ struct HostPlan {
   std::vector<NodeId> nodes;
   std::uint32_t index = 0;  ///< `Peer::host_index`. It stays the same when other hosts are removed.
   std::map<NodeId, std::uint16_t> kept_ports;  ///< From the previous revision.
+  std::string goose_configuration;  ///< The text of its file. Empty if the host uses no GOOSE.
 
   /// Returns each node's first port. New nodes take the free ports above `first_port`, in order.
   std::map<NodeId, std::size_t> assign_ports() const;

@@ -16,6 +16,7 @@
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
+#include "devices/goose/configuration.hpp"
 #include "devices/points/unit_points.hpp"
 #include "ops/deployment/certificate_authority.hpp"
 #include "relay/decision/fixed_stages.hpp"
@@ -92,6 +93,9 @@ class DeploymentWriter {
     }
     if (!deployment_.unit_point_map.empty()) {
       write_file(directory / "grid" / unit_point_map_file_name, deployment_.unit_point_map);
+    }
+    if (!plan.goose_configuration.empty()) {
+      write_file(directory / "grid" / goose_configuration_file_name, plan.goose_configuration);
     }
     if (uses_https_ && host.has_fault_injection) {
       host.tls = {directory / authority_file_name, directory / "host.pem", directory / "host.key"};

@@ -33,6 +33,10 @@ class FaultyDeployment(DeviceDeployment):
             for start in range(0, len(feeders), BREAKERS_PER_DEVICE)]
         self.has_counters = options.seed % 2 == 0
 
+    def is_supervised(self, feeder):
+        """`restore --all` then closes every breaker that it can, and each closing is judged."""
+        return True
+
 
 class History:
     def __init__(self, deployment):
@@ -182,7 +186,7 @@ def main():
     parser = argparse.ArgumentParser(add_help=False)
     parser.add_argument("--rounds", type=int, default=3)
     with start_deployment(__doc__, parents=[parser],
-                          deployment_type=FaultyDeployment) as deployment:
+                          deployment_type=FaultyDeployment, protocols=["modbus"]) as deployment:
         wait_until("the fleet accepts a command",
                    lambda: deployment.run_command("arm", "--all", must_succeed=False), 60)
         wait_until("the fleet is armed", lambda: not deployment.read_json("shadow")["feeders"], 60)

@@ -20,18 +20,21 @@ import urllib.request
 from pathlib import Path
 
 from breaker_server import BreakerServer
+from goose_frames import GATEWAY_INTERFACES, enter_private_network
+from goose_server import GooseServer
 from pmu_server import NOMINAL_KV, PmuServer
 from simulated_grid import SimulatedGrid
+from station_file import format_station_file
 
 HOST_ROLES = {"centre": ["store", "coordinator", "concentrator"] * 3,
               "north": ["relay"], "south": ["relay"]}
 
 
-def wait_until(description, get_result, timeout_s=10):
+def wait_until(description, get_result, timeout_s=10, period_s=0.2):
     deadline = time.monotonic() + timeout_s
     while not (result := get_result()):
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
-        time.sleep(0.2)
+        time.sleep(period_s)
     return result
 
 
@@ -39,14 +42,6 @@ def serve_devices(servers):
     async def serve_all():
         await asyncio.gather(*(server.serve_forever() for server in servers))
     asyncio.run(serve_all())
-
-
-def declare_close_interlocks(path):
-    """The simulated devices have no inputs for local control. With this declaration `restore --all`
-    closes their breakers, so the tests judge whether it closes the right ones."""
-    header, *rows = path.read_text().splitlines(keepends=True)
-    path.write_text(header.replace(",", ",remote_point,lockout_point,", 1)
-                    + "".join(row.replace(",", ",interlocked,interlocked,", 1) for row in rows))
 
 
 class DeviceDeployment(contextlib.ExitStack):
@@ -58,7 +53,11 @@ class DeviceDeployment(contextlib.ExitStack):
         groups = self.grid.substations.values()
         self.pmus = [PmuServer(self.grid, index, feeders, has_unit_channels=True)
                      for index, feeders in enumerate(groups)]
-        self.breaker_servers = [BreakerServer(self.grid, feeders) for feeders in groups]
+        self.uses_goose = options.protocol == "goose"
+        self.contact_times_ns = multiprocessing.RawArray("q", len(self.grid.units))
+        self.breaker_servers = [GooseServer(self.grid, index, feeders, self.contact_times_ns)
+                                if self.uses_goose else BreakerServer(self.grid, feeders)
+                                for index, feeders in enumerate(groups)]
         self.has_counters = False
         self.trip_times_s = {}
         self.hosts = {}
@@ -79,22 +78,48 @@ class DeviceDeployment(contextlib.ExitStack):
     def find_breaker_server(self, feeder):
         return next(server for server in self.breaker_servers if feeder in server.feeders)
 
+    def is_supervised(self, feeder):
+        """The others leave remote_point and lockout_point empty, which is the default."""
+        return feeder % 2 == 1
+
+    def format_breaker_cells(self, feeder):
+        server = self.find_breaker_server(feeder)
+        index = server.feeders.index(feeder)
+        if self.uses_goose:
+            node, outputs = f"{server.name}CTRL/XCBR{index + 1}", f"{server.gateway_name}UFLS/"
+            # Half of the supervised breakers, and half of the others, have a counter.
+            counter = f"{node}.OpCnt" if feeder % 4 < 2 else ""
+            cells = (f"goose,{node}.Pos,,{counter},{outputs}PTRC{feeder + 1}.Tr,"
+                     f"{outputs}GGIO{feeder + 1}.Ind1")
+            remote = f"not {node}.Loc"
+        else:
+            first, second = 2 * index, 2 * index + 1
+            counter = f"input:{index}" if self.has_counters else ""
+            cells = f"{server.url},discrete:{first},discrete:{second},{counter},{first},{second}"
+            remote = "interlocked"
+        return cells + (f",{remote},interlocked" if self.is_supervised(feeder) else ",,")
+
     def write_point_map(self, path):
-        text = ("feeder,stream,voltage_channel,nominal_kv,load_channel,"
-                "breaker_device,closed_point,open_point,counter_point,trip_coil,close_coil\n")
+        text = ("feeder,stream,voltage_channel,nominal_kv,load_channel,breaker_device,closed_point,"
+                "open_point,counter_point,trip_coil,close_coil,remote_point,lockout_point\n")
         for pmu in self.pmus:
             for feeder in pmu.feeders:
-                name, server = self.grid.feeders[feeder], self.find_breaker_server(feeder)
-                index = server.feeders.index(feeder)
-                first, second = 2 * index, 2 * index + 1
-                counter = f"input:{index}" if self.has_counters else ""
-                text += (f"{name},{pmu.url},V1,{NOMINAL_KV},I1 {name},{server.url},"
-                         f"discrete:{first},discrete:{second},{counter},{first},{second}\n")
+                name = self.grid.feeders[feeder]
+                text += (f"{name},{pmu.url},V1,{NOMINAL_KV},I1 {name},"
+                         f"{self.format_breaker_cells(feeder)}\n")
         path.write_text(text)
+
+    def write_station_file(self):
+        """Returns the keys that each host needs for it."""
+        icd_texts = [self.run_command("export-icd", server.substation, "--grid", self.options.grid)
+                     for server in self.breaker_servers]
+        (self.directory / "station.scd").write_text(
+            format_station_file(self.breaker_servers, icd_texts))
+        return f'scd = "station.scd"\ngoose_interfaces = {json.dumps(GATEWAY_INTERFACES)}\n'
 
     def write_files(self):
         self.write_point_map(self.directory / "points.csv")
-        declare_close_interlocks(self.directory / "points.csv")
+        goose_keys = self.write_station_file() if self.uses_goose else ""
         text = (f'grid = "{self.options.grid}"\npoints = "points.csv"\n'
                 f'scheme = "{self.options.scheme}"\n'
                 f"[system]\nnominal_hz = {self.options.nominal_hz}\n"
@@ -102,7 +127,8 @@ class DeviceDeployment(contextlib.ExitStack):
         first_port = self.options.first_port
         for index, (name, roles) in enumerate(HOST_ROLES.items()):
             text += (f'[[host]]\nname = "{name}"\naddress = "127.0.0.1"\n'
-                     f"first_port = {first_port + 1000 * index}\nroles = {json.dumps(roles)}\n")
+                     f"first_port = {first_port + 1000 * index}\nroles = {json.dumps(roles)}\n"
+                     + goose_keys)
         for name, role in (("engineer", "operator"), ("ems", "scada")):
             text += f'[[account]]\nname = "{name}"\nrole = "{role}"\n'
         (self.directory / "deployment.toml").write_text(text)
@@ -152,12 +178,21 @@ class DeviceDeployment(contextlib.ExitStack):
             with contextlib.suppress(OSError):
                 opener.open(request, timeout=1).close()
 
-    def trip_largest_unit(self):
-        unit_mw = self.grid.unit_mw
-        unit = max(unit_mw, key=unit_mw.get)
+    def trip_unit(self, unit):
+        """Returns the lost MW."""
+        index = list(self.grid.unit_mw).index(unit)
         self.trip_times_s[unit] = time.time()
-        self.grid.send_command("trip_unit", list(unit_mw).index(unit))
-        return unit_mw[unit]
+        self.grid.send_command("trip_unit", index)
+        self.contact_times_ns[index] = time.time_ns()
+        return self.grid.unit_mw[unit]
+
+    def trip_largest_unit(self):
+        return self.trip_unit(max(self.grid.unit_mw, key=self.grid.unit_mw.get))
+
+    def reset_grid(self):
+        self.trip_times_s.clear()
+        self.grid.send_command("reset")
+        self.contact_times_ns[:] = [0] * len(self.contact_times_ns)
 
     def get_active_gateway_pid(self, host):
         log = (self.directory / f"{host}.log").read_text()
@@ -165,13 +200,17 @@ class DeviceDeployment(contextlib.ExitStack):
         config = tomllib.loads((self.directory / "fleet" / host / "host.toml").read_text())
         return int(Path(config["runtime_directory"], f"status-1-{node}").read_text().split()[0])
 
+    def start_command(self, *arguments):
+        return subprocess.Popen([self.options.programs / "zomara", *arguments], cwd=self.directory,
+                                env={**os.environ, "ZOMARA_CONFIG": "fleet/client/engineer.toml"},
+                                stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
     def run_command(self, *arguments, must_succeed=True):
         """Returns the output of a `zomara` command, or None if it failed."""
-        result = subprocess.run([self.options.programs / "zomara", *arguments], cwd=self.directory,
-                                env={**os.environ, "ZOMARA_CONFIG": "fleet/client/engineer.toml"},
-                                capture_output=True, text=True)
-        assert result.returncode == 0 or not must_succeed, result
-        return result.stdout if result.returncode == 0 else None
+        with self.start_command(*arguments) as process:
+            output, errors = process.communicate()
+        assert process.returncode == 0 or not must_succeed, (arguments, output, errors)
+        return output if process.returncode == 0 else None
 
     def read_json(self, *arguments):
         return json.loads(self.run_command(*arguments, "--json"))
@@ -179,12 +218,20 @@ class DeviceDeployment(contextlib.ExitStack):
     def list_items(self, command):
         return self.read_json(command, "--limit", "0")["items"]
 
+    def read_metrics(self):
+        url, token = self.read_account("engineer")
+        request = urllib.request.Request(f"{url}/metrics", None,
+                                         {"Authorization": f"Bearer {token}"})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return response.read().decode()
+
     def read_logs(self):
         return "".join(path.read_text() for path in sorted(self.directory.rglob("*.log")))
 
 
 @contextlib.contextmanager
-def start_deployment(description, scheme="adaptive", parents=(), deployment_type=DeviceDeployment):
+def start_deployment(description, scheme="adaptive", parents=(), deployment_type=DeviceDeployment,
+                     protocols=("modbus", "goose")):
     """Parses the command line, and runs the devices and hosts until the context ends."""
     parser = argparse.ArgumentParser(description=description, parents=parents)
     for name, default in (("--programs", "build"), ("--plant", "build/tests/plant_pipe"),
@@ -192,9 +239,13 @@ def start_deployment(description, scheme="adaptive", parents=(), deployment_type
         parser.add_argument(name, type=lambda text: Path(text).resolve(), default=default)
     parser.add_argument("--nominal-hz", type=int, default=50)
     parser.add_argument("--frame-rates", type=int, nargs="+", default=[50, 120, 25, 60, 100, 30])
+    parser.add_argument("--pmu-latency-ms", type=float, default=25)
+    parser.add_argument("--protocol", choices=protocols, default=protocols[0])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--first-port", type=int, default=random.randrange(10_000, 29_000))
     options = parser.parse_args(namespace=argparse.Namespace(scheme=scheme))
+    if options.protocol == "goose":
+        enter_private_network()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="zomara-devices-"))
     print(f"A failure leaves its files in {directory}", flush=True)

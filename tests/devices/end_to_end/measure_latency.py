@@ -27,8 +27,7 @@ def measure_trip(deployment):
                 send_ns = pmu.get_send_time_ns(sample_index)
                 latencies_ms.append(((sample_index * SAMPLE_NS - send_ns) / 1e6 + delay_ms,
                                      (pulse_ns - send_ns) / 1e6))
-    deployment.trip_times_s.clear()
-    deployment.grid.send_command("reset")
+    deployment.reset_grid()
     time.sleep(2)
     return latencies_ms
 

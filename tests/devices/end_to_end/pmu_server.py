@@ -19,7 +19,6 @@ AMPERES_PER_COUNT = 0.02
 UNIT_AMPERES_PER_COUNT = 0.2
 MVA_PER_COUNT = 0.01
 TIME_BASE = 0xFFFFFF
-REPORTING_LATENCY_NS = 25_000_000
 SEND_TIME_COUNT = 8192
 DATA, CONFIGURATION_2 = 0, 3
 START_DATA, SEND_CONFIGURATION_2 = 2, 5
@@ -42,6 +41,7 @@ class PmuServer:
         self.shows_units_offline = multiprocessing.RawValue("b", False)
         self.stream_id = index + 1
         self.rate = grid.options.frame_rates[index % len(grid.options.frame_rates)]
+        self.latency_s = grid.options.pmu_latency_ms / 1000
         self.is_tcp = index % 2 == 0
         self.is_float = index % 4 < 2
         self.is_polar = index % 3 == 0
@@ -179,7 +179,7 @@ class PmuServer:
         while True:
             frame_index += 1
             time_ns = frame_index * 10**9 // self.rate
-            await asyncio.sleep((time_ns + REPORTING_LATENCY_NS - time.time_ns()) / 1e9)
+            await asyncio.sleep((time_ns - time.time_ns()) / 1e9 + self.latency_s)
             while self.grid.newest_index.value * SAMPLE_NS < time_ns:
                 await asyncio.sleep(0.001)
             if self.is_spontaneous and frame_index % self.rate == 0:

@@ -23,6 +23,7 @@ class SimulatedGrid:
         self.options = options
         rows = read_rows(options.grid / "feeders.csv")
         self.feeders = [row["feeder"] for row in rows]
+        self.is_sheddable = [row["sheddable"] == "true" for row in rows]
         self.substations = {}
         for index, row in enumerate(rows):
             self.substations.setdefault(row["substation"], []).append(index)

@@ -7,7 +7,7 @@ import tomllib
 from pathlib import Path
 
 from device_deployment import DeviceDeployment, start_deployment, wait_until
-from test_commissioning import check_points, check_shed, list_armed_feeders
+from test_commissioning import check_points, check_shed, list_armed_feeders, run_checks
 
 
 class BackupTripDeployment(DeviceDeployment):
@@ -45,9 +45,7 @@ def check_backup_trip(deployment):
 
 def main():
     with start_deployment(__doc__, deployment_type=BackupTripDeployment) as deployment:
-        for check in (check_points, check_backup_trip):
-            check(deployment)
-            print(f"{check.__name__}: passed", flush=True)
+        run_checks(deployment, [check_points, check_backup_trip])
 
 
 if __name__ == "__main__":

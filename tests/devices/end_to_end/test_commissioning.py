@@ -64,8 +64,7 @@ def check_shadow_mode(deployment):
     time.sleep(3)
     loss_mw = deployment.trip_largest_unit()
     time.sleep(1)
-    deployment.trip_times_s.clear()
-    deployment.grid.send_command("reset")
+    deployment.reset_grid()
     wait_until("shadow trips cover the loss", lambda: 0.8 * loss_mw <= sum(
         trip["load_mw"] for trip in deployment.list_items("shadow-log")
         if trip["cause"] == "adaptive"))
@@ -145,10 +144,19 @@ def check_unit_trip(deployment):
         pmu.fault.value = StreamFault.NONE
 
 
+def check_default_supervision(deployment):
+    """Without remote_point and lockout_point, `restore --all` must skip a shed feeder."""
+    exclusions = {True: set(), False: set()}
+    for row in deployment.read_json("restore")["items"]:
+        feeder = deployment.grid.feeders.index(row["feeder"])
+        exclusions[deployment.is_supervised(feeder)].add(row["exclusion"])
+    assert exclusions[False] == {"unobserved"} and "none" in exclusions[True], exclusions
+
+
 def check_restore_after_disk_loss(deployment):
     grid = deployment.grid
-    feeder = grid.list_open_feeders()[0]
-    expected_keys = sorted(list_log_keys(deployment) + [(grid.feeders[feeder], 2)])
+    feeder = deployment.restored_feeder = grid.list_open_feeders()[0]
+    deployment.shed_log_keys = list_log_keys(deployment)
     process_ids = subprocess.check_output(
         ["pgrep", "--parent", str(deployment.hosts["north"].pid), "zomara-devices"]).split()
     # The pause outlasts the process bus's ring, so only the leader still has the counts.
@@ -162,17 +170,29 @@ def check_restore_after_disk_loss(deployment):
     wait_until("the restore is accepted", lambda: deployment.run_command(
         "restore", "--feeders", grid.feeders[feeder], must_succeed=False), 30)
     wait_until("the breaker closes", lambda: feeder not in grid.list_open_feeders())
+
+
+def check_local_opening(deployment):
+    """It follows `check_restore_after_disk_loss`."""
+    grid, feeder = deployment.grid, deployment.restored_feeder
+    expected_keys = sorted(deployment.shed_log_keys + [(grid.feeders[feeder], 2)])
     time.sleep(0.5)
     grid.send_command("open_locally", feeder)
     wait_until("the opening is logged once", lambda: list_log_keys(deployment) == expected_keys)
 
 
+def run_checks(deployment, checks):
+    for check in checks:
+        start_s = time.monotonic()
+        check(deployment)
+        print(f"{check.__name__}: passed in {time.monotonic() - start_s:.1f} s", flush=True)
+
+
 def main():
     with start_deployment(__doc__) as deployment:
-        for check in (check_points, check_frames_with_tshark, check_shadow_mode,
-                      check_device_faults, check_unit_trip, check_restore_after_disk_loss):
-            check(deployment)
-            print(f"{check.__name__}: passed", flush=True)
+        run_checks(deployment, [check_points, check_frames_with_tshark, check_shadow_mode,
+                                check_device_faults, check_unit_trip, check_default_supervision,
+                                check_restore_after_disk_loss, check_local_opening])
 
 
 if __name__ == "__main__":

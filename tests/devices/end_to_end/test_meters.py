@@ -1,19 +1,15 @@
 """Adds unit meters to a running deployment on simulated devices, as docs/commissioning.md says."""
 
 import re
-import urllib.request
 
 from device_deployment import HOST_ROLES, start_deployment, wait_until
 from pmu_server import MVA_PER_COUNT, StreamFault
-from test_commissioning import check_points
+from test_commissioning import check_points, run_checks
 
 
 def read_meter_health(deployment):
-    url, token = deployment.read_account("engineer")
-    request = urllib.request.Request(f"{url}/metrics", headers={"Authorization": f"Bearer {token}"})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-        pairs = re.findall(r'zomara_meter_health{state="(\w+)",unit="(\w+)"} 1',
-                           response.read().decode())
+    pairs = re.findall(r'zomara_meter_health{state="(\w+)",unit="(\w+)"} 1',
+                       deployment.read_metrics())
     return {unit: state for state, unit in pairs}
 
 
@@ -70,9 +66,7 @@ def check_faults(deployment):
 
 def main():
     with start_deployment(__doc__) as deployment:
-        for check in (check_points, add_meters, check_mapping, check_faults):
-            check(deployment)
-            print(f"{check.__name__}: passed", flush=True)
+        run_checks(deployment, [check_points, add_meters, check_mapping, check_faults])
 
 
 if __name__ == "__main__":

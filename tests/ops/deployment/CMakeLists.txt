@@ -1,1 +1,1 @@
-zomara_add_test(deployment zomara::deployment)
+zomara_add_test(deployment zomara::deployment zomara::goose)

@@ -1,0 +1,123 @@
+#include "devices/goose/ethernet_socket.hpp"
+
+#include <arpa/inet.h>
+#include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <net/if.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+#include <fmt/core.h>
+
+namespace zomara {
+namespace {
+
+/// Holds the frames of a few hundred devices that change state together.
+constexpr int receive_buffer_size = 1 << 20;
+
+void check_result(bool has_succeeded, const char* operation) {
+  if (!has_succeeded) {
+    throw std::system_error(errno, std::generic_category(), operation);
+  }
+}
+
+template <typename Value>
+void set_option(const FileDescriptor& socket, int level, int name, const Value& value) {
+  check_result(::setsockopt(socket.get(), level, name, &value, sizeof value) == 0, "setsockopt");
+}
+
+template <typename Value>
+Value read_control_data(const cmsghdr* header) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(header), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+void EthernetSocket::open_socket() {
+  FileDescriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  check_result(socket.is_valid(), "cannot open a raw socket, which needs CAP_NET_RAW");
+  // The kernel has removed the VLAN tag before the filter runs.
+  std::array<sock_filter, 4> program = {
+      {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 2 * ETH_ALEN),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, goose_ether_type, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, max_goose_frame_size), BPF_STMT(BPF_RET | BPF_K, 0)}};
+  set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{program.size(), program.data()});
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, receive_buffer_size);
+  set_option(socket, SOL_PACKET, PACKET_AUXDATA, 1);
+  set_option(socket, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
+  socket_ = std::move(socket);
+}
+
+void EthernetSocket::bind_socket(unsigned interface_index) {
+  // A socket for one EtherType is not told a frame's VLAN.
+  sockaddr_ll address{.sll_family = AF_PACKET,
+                      .sll_protocol = htons(ETH_P_ALL),
+                      .sll_ifindex = static_cast<int>(interface_index)};
+  auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  check_result(::bind(socket_.get(), generic_address, size) == 0, "bind");
+  check_result(::getsockname(socket_.get(), generic_address, &size) == 0, "getsockname");
+  std::copy_n(address.sll_addr, source_.size(), source_.begin());
+  // An adapter otherwise drops the VLANs for which the host has no interface.
+  set_option(socket_, SOL_PACKET, PACKET_ADD_MEMBERSHIP,
+             packet_mreq{.mr_ifindex = address.sll_ifindex, .mr_type = PACKET_MR_PROMISC});
+  interface_index_ = interface_index;
+}
+
+std::string EthernetSocket::maintain_binding() {
+  try {
+    const unsigned interface_index = ::if_nametoindex(interface_.c_str());
+    check_result(interface_index != 0, "cannot find it");
+    if (!socket_.is_valid()) {
+      open_socket();
+    }
+    if (interface_index != interface_index_) {
+      bind_socket(interface_index);
+    }
+    return {};
+  } catch (const std::system_error& error) {
+    return fmt::format("interface {}: {}", interface_, error.what());
+  }
+}
+
+std::optional<ReceivedFrame> EthernetSocket::receive_frame() const {
+  std::array<char, max_goose_frame_size> buffer{};
+  iovec part{buffer.data(), buffer.size()};
+  alignas(cmsghdr)
+      std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(tpacket_auxdata))>
+          control{};
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
+  if (size < 0) {
+    return std::nullopt;
+  }
+  ReceivedFrame frame{.bytes = std::string(buffer.data(), size)};
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr;
+       header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto time = read_control_data<timespec>(header);
+      frame.time = GridTime(time.tv_sec * 1s + time.tv_nsec * 1ns);
+    } else if (header->cmsg_level == SOL_PACKET && header->cmsg_type == PACKET_AUXDATA) {
+      frame.removed_vlan_id = read_control_data<tpacket_auxdata>(header).tp_vlan_tci & 0xfff;
+    }
+  }
+  return frame;
+}
+
+bool EthernetSocket::send_message(const GooseAddress& destination,
+                                  const GooseMessage& message) const {
+  const std::string frame = encode_goose_frame({destination, source_}, message);
+  return ::send(socket_.get(), frame.data(), frame.size(), 0) == std::ssize(frame);
+}
+
+}  // namespace zomara

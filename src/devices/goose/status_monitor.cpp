@@ -1,0 +1,36 @@
+#include "devices/goose/status_monitor.hpp"
+
+#include <utility>
+
+#include "devices/points/device_fault.hpp"
+
+namespace zomara {
+
+void StatusMonitor::add_reading(GridTime time, const InputReading& reading) {
+  error_ = reading.error;
+  UnitStatus status = UnitStatus::unknown;
+  if (reading.value) {
+    valid_time_ = time;
+    was_last_open_ = *reading.value == 0;
+    status = was_last_open_ ? UnitStatus::offline : UnitStatus::online;
+  } else if (reading.is_intermediate && time - valid_time_ <= device_timeout) {
+    // While the breaker travels, its 52a contact is open, and that alone is the status from a PMU.
+    status = UnitStatus::offline;
+  }
+  if (status != status_) {
+    previous_status_ = std::exchange(status_, status);
+    change_time_ = time;
+  }
+}
+
+/// As for a resampled stream, a sample has the position of up to one period after it.
+UnitStatus StatusMonitor::get_status(GridTime sample_time) const {
+  return sample_time + sample_period >= change_time_ ? status_ : previous_status_;
+}
+
+std::optional<std::string> StatusMonitor::find_fault(GridTime now) const {
+  return now - valid_time_ > device_timeout && !error_.empty() ? std::optional(error_)
+                                                               : std::nullopt;
+}
+
+}  // namespace zomara

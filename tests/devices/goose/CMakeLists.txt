@@ -1,0 +1,1 @@
+zomara_add_test(goose zomara::goose)

@@ -1,0 +1,1 @@
+zomara_add_test(scl zomara::input zomara::scl)
