@@ -1,0 +1,221 @@
+// Tests the estimator and the account on the plant's samples, with no meters and nothing shed.
+
+#include "concentrator/decision/incident_account.hpp"
+
+#include <functional>
+
+#include <gmock/gmock.h>
+
+#include "common/input/grid_files.hpp"
+#include "sim/plant/plant.hpp"
+#include "support/nameplate_model.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr GridTime start_time(1000s);
+constexpr GridTime event_time = start_time + 4007ms;
+
+class TrackedGrid {
+ public:
+  /// `source_mw` is by bus, as in `PlantSettings`.
+  explicit TrackedGrid(std::vector<double> source_mw = {})
+      : plant(grid, {.output_mw = grid.dispatches[0].output_mw, .source_mw = std::move(source_mw)},
+              start_time) {
+    for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+      tabled_mw_[to_index(grid.feeders[index].bus)] += plant.get_feeder_mw(to_id<FeederId>(index));
+    }
+    estimator.set_model(make_nameplate_model(grid, tabled_mw_));
+  }
+
+  /// No telemetry arrives after `event_time`, so it cannot name a tripped unit.
+  void run_until(GridTime time) {
+    while (plant.get_time() < time) {
+      plant.advance_sample();
+      if (plant.get_telemetry() && plant.get_time() < event_time) {
+        estimator.set_header(
+            make_telemetry_header(grid, *plant.get_telemetry(), plant.get_time(), tabled_mw_));
+      }
+      if (estimator.is_ready()) {
+        estimator.add_frame(make_frame());
+      }
+      if (estimator.is_ready() && estimator.has_samples()) {
+        incident = account_.advance_incident(estimator, 0);
+        was_frequency_low |= is_frequency_low(estimator.get_trace(), ShedSchedule(options));
+        highest_deficit_mw = std::max(highest_deficit_mw, get_deficit_mw());
+      }
+    }
+  }
+
+  double get_deficit_mw() const { return incident.net.mean_mw; }
+  double get_loss_mw(std::size_t index = 0) const { return plant.get_record().losses.at(index).mw; }
+
+  Grid grid = load_grid();
+  SystemOptions options{.unit_meters = false};
+  Plant plant;
+  DeficitEstimator estimator{grid, options};
+  IncidentDeficit incident;
+  std::function<void(BusFrame&)> corrupt_frame = [](BusFrame&) {};
+  double highest_deficit_mw = 0;
+  bool was_frequency_low = false;
+
+ private:
+  GridFrame make_frame() const {
+    GridFrame frame{.buses = {to_sample_index(plant.get_time())},
+                    .tabled_mw = tabled_mw_,
+                    .load_ratios = std::vector<float>(grid.buses.size()),
+                    .is_heard = std::vector<bool>(grid.buses.size(), true),
+                    .meters = std::vector<MeterSample>(grid.units.size())};
+    std::vector<std::vector<double>> deviations_hz(grid.buses.size());
+    std::vector<std::vector<double>> voltages_pu(grid.buses.size());
+    for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+      const Sample& sample = plant.get_samples()[index];
+      const std::size_t bus = to_index(grid.feeders[index].bus);
+      deviations_hz[bus].push_back(sample.frequency_hz - options.nominal_hz);
+      voltages_pu[bus].push_back(sample.voltage_pu);
+      frame.load_ratios[bus] += static_cast<float>(sample.load_mw) / tabled_mw_[bus];
+    }
+    std::ranges::transform(deviations_hz, std::back_inserter(frame.buses.deviations_hz),
+                           select_middle);
+    std::ranges::transform(voltages_pu, std::back_inserter(frame.buses.voltages_pu), select_middle);
+    corrupt_frame(frame.buses);
+    return frame;
+  }
+
+  std::vector<float> tabled_mw_ = std::vector<float>(grid.buses.size());
+  IncidentAccount account_{options};
+};
+
+std::vector<double> make_source(std::size_t bus, double mw) {
+  std::vector<double> source_mw(40);
+  source_mw[bus] = mw;
+  return source_mw;
+}
+
+TEST(IncidentAccount, NamesAndSizesEachTrippedUnit) {
+  for (const std::uint32_t unit : {0, 1, 2, 3, 4, 5}) {
+    TrackedGrid run;
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(unit)});
+    run.run_until(event_time + 300ms);
+    EXPECT_THAT(run.estimator.get_trips(),
+                testing::ElementsAre(testing::Field(&TrippedUnit::unit, unit)));
+    EXPECT_NEAR(run.get_deficit_mw(), run.get_loss_mw(), 0.02 * run.get_loss_mw());
+  }
+}
+
+/// Returns whether the trip of `unit` is still known after a scan from before it arrives at `age`.
+bool has_trip_after_scan(std::uint32_t unit, Duration age, bool is_undated) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(unit)});
+  run.run_until(event_time + age);
+  EXPECT_EQ(run.estimator.get_trips().size(), 1) << "unit " << unit;
+  wire::TableHeader header = run.estimator.get_header();
+  header.set_planned_ns(to_nanoseconds(event_time + age));
+  header.set_telemetry_ns(to_nanoseconds(event_time + age - 100ms));
+  header.set_is_telemetry_undated(is_undated);
+  run.estimator.set_header(header);
+  run.run_until(event_time + age + 2 * sample_period);
+  return !run.estimator.get_trips().empty();
+}
+
+TEST(IncidentAccount, UndatedScanThatArrivesAfterATripDoesNotRefuteIt) {
+  EXPECT_TRUE(has_trip_after_scan(2, 500ms, true));
+  EXPECT_FALSE(has_trip_after_scan(2, 500ms, false));
+}
+
+TEST(IncidentAccount, LocatesAndBoundsALossWithNoUnit) {
+  for (std::size_t bus = 0; bus < 40; bus += 5) {
+    SCOPED_TRACE(bus);
+    TrackedGrid run(make_source(bus, 100));
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), 100});
+    run.run_until(event_time + 400ms);
+    ASSERT_FALSE(run.estimator.get_steps().empty());
+    EXPECT_THAT(run.estimator.get_trips(), testing::IsEmpty());
+    const PowerStep& step = run.estimator.get_steps().front();
+    EXPECT_EQ(step.likely_bus, bus);
+    EXPECT_NEAR(step.size.mean_mw, 100, std::min(10.0, 3 * step.size.sigma_mw));
+  }
+}
+
+TEST(IncidentAccount, KeepsASmallLossThatAFaultFollows) {
+  for (const Duration delay : {66ms, 100ms}) {
+    TrackedGrid run(make_source(35, 14));
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(35), 14});
+    run.plant.schedule_event(event_time + delay, VoltageSag{BusId(13), 0.48, -1, 0.289});
+    run.run_until(event_time + 5s);
+    EXPECT_LE(run.incident.first_index, to_sample_index(event_time) + 2);
+    EXPECT_NEAR(run.get_deficit_mw(), 14, 3);
+  }
+}
+
+TEST(IncidentAccount, CountsALastingLossWhoseFlowsAreIndistinctAtFirst) {
+  for (const double mw : {11, 13}) {
+    TrackedGrid run;
+    run.corrupt_frame = [](BusFrame& frame) {
+      const SampleIndex age = frame.index - to_sample_index(event_time);
+      for (const int bus : {20, 21}) {
+        frame.deviations_hz[bus] += age == 1 ? -0.07F : age > 12 && age <= 22 ? 0.007F : 0;
+      }
+    };
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(10), mw});
+    run.run_until(event_time + 5s);
+    EXPECT_NEAR(run.get_deficit_mw(), mw, 3);
+  }
+}
+
+TEST(IncidentAccount, SumsSimultaneousTrips) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(0)});
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(3)});
+  run.run_until(event_time + 200ms);
+  EXPECT_NEAR(run.get_deficit_mw(), run.get_loss_mw(0) + run.get_loss_mw(1), 5);
+}
+
+TEST(IncidentAccount, FindsNoDeficitInAFaultAtAPowerStation) {
+  for (const int unit : {0, 1, 3}) {
+    for (const double phase_deg : {-25, -10, 15}) {
+      TrackedGrid run;
+      run.plant.schedule_event(event_time,
+                               VoltageSag{run.grid.units[unit].bus, 0.78, phase_deg, 0.3});
+      run.run_until(event_time + 3s);
+      EXPECT_EQ(run.highest_deficit_mw, 0) << "unit " << unit << ", phase_deg " << phase_deg;
+    }
+  }
+}
+
+TEST(IncidentAccount, FindsNoDeficitInLoadThatReturns) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, LoadStep{BusId(20), -50});
+  run.plant.schedule_event(event_time + 1s, LoadStep{BusId(20), 50});
+  run.run_until(event_time + 5s);
+  EXPECT_EQ(run.estimator.get_steps().size(), 2);
+  EXPECT_EQ(run.highest_deficit_mw, 0);
+}
+
+TEST(IncidentAccount, SizesATripWhoseBusReadsASmallOffset) {
+  for (const float offset_hz : {-0.06F, -0.02F, 0.02F}) {
+    TrackedGrid run;
+    run.corrupt_frame = [offset_hz](BusFrame& frame) {
+      frame.deviations_hz[0] += to_sample_time(frame.index) > event_time - 1s ? offset_hz : 0;
+    };
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(0)});
+    run.run_until(event_time + 300ms);
+    EXPECT_NEAR(run.get_deficit_mw(), run.get_loss_mw(), 0.1 * run.get_loss_mw()) << offset_hz;
+  }
+}
+
+TEST(IncidentAccount, SizesATripWhileOneBusIsFrozen) {
+  for (const std::size_t bus : {1, 7, 20}) {
+    TrackedGrid run;
+    run.corrupt_frame = [bus](BusFrame& frame) {
+      frame.deviations_hz[bus] = 0;
+      frame.voltages_pu[bus] = 1;
+    };
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(2)});
+    run.run_until(event_time + 300ms);
+    EXPECT_NEAR(run.get_deficit_mw(), run.get_loss_mw(), 0.05 * run.get_loss_mw()) << "bus " << bus;
+  }
+}
+
+}  // namespace
+}  // namespace zomara

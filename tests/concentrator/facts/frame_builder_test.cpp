@@ -1,0 +1,107 @@
+#include "concentrator/facts/frame_builder.hpp"
+
+#include <gmock/gmock.h>
+
+#include "common/input/grid_files.hpp"
+#include "concentrator/facts/report_merger.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr SampleIndex first_index = 50'000;
+constexpr GridTime start_time = to_sample_time(first_index);
+
+class FrameBuilderTest : public testing::Test {
+ protected:
+  /// Three relays of `substation` read `deviation_hz`.
+  static wire::SubstationReading make_reading(SampleIndex index, std::uint32_t substation,
+                                              float deviation_hz = 0) {
+    wire::SubstationReading reading;
+    reading.set_substation(substation);
+    reading.set_sample_index(index);
+    reading.set_reporters(0b111);
+    reading.set_deviation_hz(deviation_hz);
+    reading.set_voltage_pu(1);
+    reading.mutable_loads_mw()->Resize(3, 1);
+    return reading;
+  }
+
+  void add_reading(SampleIndex index, std::uint32_t substation) {
+    frames.add_reading(to_sample_time(index), 0, make_reading(index, substation));
+  }
+
+  std::optional<GridFrame> take_frame(GridTime now) { return frames.take_frame(now, ledger); }
+
+  Grid grid = load_grid();
+  ShedLedger ledger{grid, {}};
+  FrameBuilder frames{grid};
+};
+
+TEST_F(FrameBuilderTest, BusWhoseRelaysAreMostlyBlockedIsMissing) {
+  ReportMerger merger(grid, {});
+  for (const auto& [substation, blocked_count] : {std::pair(0, 1), std::pair(1, 2)}) {
+    for (int breaker = 0; breaker < 3; ++breaker) {
+      const bool is_valid = breaker >= blocked_count;
+      merger.add_report({.sample_time = start_time,
+                         .feeder = grid.substations[substation].feeders[breaker],
+                         .frequency_hz = is_valid ? 50.5F : 0,
+                         .voltage_pu = is_valid ? 1.0F : 0,
+                         .protection = {.is_sample_valid = is_valid}},
+                        false, NAN);
+    }
+  }
+  for (const wire::SubstationReading& reading : merger.take_changed_readings()) {
+    frames.add_reading(start_time, 0, reading);
+  }
+  const BusFrame frame = take_frame(start_time + 100ms).value().buses;
+  EXPECT_EQ(frame.deviations_hz[to_index(grid.substations[0].bus)], 0.5F);
+  EXPECT_THAT(frame.deviations_hz[to_index(grid.substations[1].bus)], testing::IsNan());
+}
+
+TEST_F(FrameBuilderTest, ReleasesACompleteFrameAtOnceAndAnIncompleteOneWhenOverdue) {
+  for (SampleIndex index = first_index - 4; index <= first_index; ++index) {
+    while (take_frame(to_sample_time(index))) {
+    }
+    add_reading(index, 0);
+    add_reading(index, 1);
+  }
+  EXPECT_EQ(take_frame(start_time).value().buses.index, first_index);
+  add_reading(first_index + 1, 0);
+  EXPECT_FALSE(take_frame(start_time + sample_period));
+  EXPECT_EQ(take_frame(start_time + 2 * sample_period).value().buses.index, first_index + 1);
+  add_reading(first_index + 1, 1);
+  EXPECT_FALSE(take_frame(start_time + 3 * sample_period));
+}
+
+TEST_F(FrameBuilderTest, AcceptsReadingsWhileItsClockIsBehindByAPeerTimeout) {
+  const wire::SubstationReading reading = make_reading(first_index, 0);
+  ASSERT_TRUE(is_valid_reading(reading, grid, start_time - 48ms));
+  frames.add_reading(start_time - 48ms, 0, reading);
+  EXPECT_TRUE(take_frame(start_time + sample_period));
+}
+
+TEST_F(FrameBuilderTest, IgnoresStaleAndFutureReadings) {
+  for (const SampleIndex index : {INT64_MIN, first_index - 100, first_index + 100, INT64_MAX}) {
+    if (const auto reading = make_reading(index, 0); is_valid_reading(reading, grid, start_time)) {
+      frames.add_reading(start_time, 0, reading);
+    }
+  }
+  EXPECT_EQ(frames.get_latency(), 0s);
+  EXPECT_FALSE(take_frame(start_time + 100ms));
+}
+
+TEST_F(FrameBuilderTest, BuildsAFrameFromReorderedAndDuplicatedReadings) {
+  for (int copy = 0; copy < 2; ++copy) {
+    for (auto substation = static_cast<std::uint32_t>(grid.substations.size()); substation-- > 0;) {
+      frames.add_reading(start_time, 0, make_reading(first_index, substation, 0.25F * substation));
+    }
+  }
+  const BusFrame frame = take_frame(start_time + 100ms).value().buses;
+  for (std::size_t index = 0; index < grid.substations.size(); ++index) {
+    EXPECT_EQ(frame.deviations_hz[to_index(grid.substations[index].bus)], 0.25F * index);
+  }
+  EXPECT_FALSE(take_frame(start_time + 100ms));
+}
+
+}  // namespace
+}  // namespace zomara
