@@ -65,10 +65,10 @@ void DeficitEstimator::update_models() {
   if (!recorder_.get_history().empty()) {
     apply_unit_status(previous_states);
   }
-  for (const TrippedUnit& trip : trips_) {
-    if (states[trip.unit].is_online &&
-        !recorder_.get_units().is_online(trip.unit, get_newest_index())) {
-      swing_model_->set_trip(trip.unit, trip.index);
+  for (std::uint32_t unit = 0; unit < states.size(); ++unit) {
+    const SampleIndex trip_index = recorder_.get_units().get_trip_index(unit);
+    if (states[unit].is_online && trip_index <= get_newest_index()) {
+      swing_model_->set_trip(unit, trip_index);
     }
   }
 }

@@ -77,9 +77,11 @@ class DeficitEstimator {
   struct TripScore {
     double log_odds = 0;       ///< Up to a constant.
     double zone_log_odds = 0;  ///< The part that `ZoneFit` gives.
+    double size_log_odds = 0;  ///< The part that the balance and the flows give.
     double output_mw = 0;
     std::vector<std::size_t> remainder_zone;  ///< Where the flows show another step, if they do.
     bool is_explained = false;
+    bool may_hold_onset = false;  ///< The newest sample may be the first of a clearing.
   };
 
   /// How the grid covers an imbalance.
@@ -116,6 +118,8 @@ class DeficitEstimator {
   SampleIndex find_flow_end(const PowerStep& step) const;
   void assume_trips(PowerStep& step, unsigned mask);
   TripScore score_trips(const PowerStep& step, const ZoneFit& zone_fit) const;
+  bool is_trip_certain(const PowerStep& step, std::uint32_t unit, const TripScore& best,
+                       const TripScore& running) const;
   void infer_trips(PowerStep& step);
   void review_trips();
   void apply_unit_status(const UnitStates& previous_states);

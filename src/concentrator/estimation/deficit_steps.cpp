@@ -33,7 +33,7 @@ constexpr double model_mvar_error_share = 0.5;
 constexpr double max_dip_pu_per_load = 0.4;
 
 /// Trips explain a deeper dip only if their Mvar is within this share of its usual uncertainty.
-constexpr double dip_mvar_share = 0.2;
+constexpr double dip_mvar_share = 0.1;
 
 /// Falling voltage relieves at most two thirds of a step, and the rotors give the rest.
 constexpr double min_pickup_share = 0.2;
@@ -190,7 +190,7 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   for (const TrippedUnit& trip : trips_) {
     if (trip.index > step.before_index - schedule_.jump_count) {
       moved_mw += std::abs(trip.output.mean_mw);
-      unknown_mvar += trip.is_inferred ? grid_->units[trip.unit].rating_mva / 4 : 0;
+      unknown_mvar += trip.is_inferred ? grid_->units[trip.unit].rating_mva / 2 : 0;
     }
   }
   Eigen::Index bus = 0;

@@ -28,7 +28,7 @@ constexpr double min_candidate_sigmas = 1.5;
 constexpr double min_absence_sigmas = 3;
 
 /// Each candidate costs about two fits of the balance for each sample.
-constexpr std::size_t max_candidate_count = 6;
+constexpr std::size_t max_candidate_count = 12;
 
 /// The logarithm of the odds that a step with no source is a trip, against a resistive fault or
 /// switched load.
@@ -46,7 +46,13 @@ constexpr double further_trip_log_odds = 2;
 
 /// A trip is certain once the changes of its zone's export have raised its odds by this logarithm.
 /// About 1 in 25 of the faults that imitate the size of a trip get so far.
-constexpr double certain_log_odds = 2.7;
+constexpr double certain_log_odds = 3;
+
+// So is one whose size has raised them by the first of these, unless its zone contradicts it by the
+// second, once primary protection would have cleared a fault. It clears 4 in 5.
+constexpr double certain_size_log_odds = 3;
+constexpr double min_zone_log_odds = -0.5;
+constexpr int primary_clearing_count = count_samples(150ms);
 
 /// After a fault, whose swings imitate more, all the evidence must raise them by this much.
 constexpr double certain_fault_log_odds = 8;
@@ -55,6 +61,12 @@ constexpr double certain_fault_log_odds = 8;
 // much less likely than a fault or the loss of a source at their station.
 constexpr double max_size_error_share = 0.15;
 constexpr double wrong_size_log_odds = 8;
+
+/// Trips that a surplus mostly cancels have not happened, however well they fit.
+constexpr double impossible_log_odds = 1e6;
+
+/// A newest sample with a larger innovation may hold the start of a clearing.
+constexpr double max_newest_sigmas = 2;
 
 /// The flows are read over this many samples. A running machine swings within them.
 constexpr int flow_count = 6;
@@ -81,7 +93,7 @@ unsigned search_masks(unsigned mask, std::size_t candidate_count, const auto& ge
       }
     }
   }
-  return get_score(0) > get_score(mask) ? 0 : mask;
+  return mask;
 }
 
 }  // namespace
@@ -174,7 +186,7 @@ bool DeficitEstimator::erase_inferred_trips(SampleIndex index) {
 void DeficitEstimator::remove_inferred_trips(SampleIndex index) {
   if (erase_inferred_trips(index)) {
     for (PowerStep& step : steps_) {
-      step.has_trip &= step.first_index != index;
+      step.has_trip &= std::ranges::count(trips_, step.first_index, &TrippedUnit::index) > 0;
     }
     fit_steps();
   }
@@ -296,7 +308,9 @@ DeficitEstimator::TripScore DeficitEstimator::score_trips(const PowerStep& step,
   score.is_explained =
       !has_wrong_size && flows.unexplained_mw < max_unexplained_share * (score.output_mw + size_mw);
   double prior_log_odds = -further_trip_log_odds * std::max(0, trip_count - 1);
-  if (has_wrong_size) {
+  if (trip_count > 0 && step.size.mean_mw < -(1 - min_flow_share) * score.output_mw) {
+    prior_log_odds -= impossible_log_odds;
+  } else if (has_wrong_size) {
     prior_log_odds -= wrong_size_log_odds;
   } else if (step.size.mean_mw > std::max(0.0, step.supply_mw) + step.size.sigma_mw) {
     prior_log_odds -= trip_count == 0 || size_mw > get_resolution_mw() ? unsupplied_log_odds : 0;
@@ -309,9 +323,33 @@ DeficitEstimator::TripScore DeficitEstimator::score_trips(const PowerStep& step,
                                                   std::log(unbounded_jump_mw / step.size.sigma_mw) -
                                                   std::pow(size_mw / step.size.sigma_mw, 2) / 2);
   }
-  score.log_odds =
-      prior_log_odds + result_.fit.log_likelihood + flows.log_likelihood + score.zone_log_odds;
+  score.may_hold_onset = std::abs(result_.fit.innovations.back()) > max_newest_sigmas;
+  score.size_log_odds = result_.fit.log_likelihood + flows.log_likelihood;
+  score.log_odds = prior_log_odds + score.size_log_odds + score.zone_log_odds;
   return score;
+}
+
+/// `running` is the score of the best explanation without the trip of `unit`.
+bool DeficitEstimator::is_trip_certain(const PowerStep& step, std::uint32_t unit,
+                                       const TripScore& best, const TripScore& running) const {
+  if (best.may_hold_onset) {
+    return false;
+  }
+  const SampleIndex age = get_newest_index() - step.last_index;
+  const double zone_log_odds = best.zone_log_odds - running.zone_log_odds;
+  if (step.follows_fault) {
+    return best.is_explained && age >= flow_count && zone_log_odds > certain_log_odds &&
+           best.log_odds - running.log_odds > certain_fault_log_odds;
+  }
+  // A silent station, or one with other machines, shows little of this one. A fault at a silent
+  // station would be a second failure.
+  const bool is_silent =
+      recorder_.get_history().back().is_missing[to_index(grid_->units[unit].bus)];
+  const bool has_size = best.size_log_odds - running.size_log_odds > certain_size_log_odds &&
+                        zone_log_odds > min_zone_log_odds &&
+                        age >= (is_silent ? schedule_.jump_count : primary_clearing_count);
+  return step.has_pickup && (age > ShedSchedule::max_fault_count ||
+                             (best.is_explained && (zone_log_odds > certain_log_odds || has_size)));
 }
 
 /// Chooses the candidates without which the balance and the flows are best explained. The model of
@@ -348,30 +386,27 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
     }
     return scores[item];
   };
-  mask = search_masks(
-      mask, step.candidates.size(), [&](unsigned item) { return get_score(item).log_odds; },
-      [&](std::size_t first, std::size_t second) {
-        return zone_fit.are_in_one_zone(step.candidates[first], step.candidates[second]);
-      });
+  const auto get_log_odds = [&](unsigned item) { return get_score(item).log_odds; };
+  const auto are_alternatives = [&](std::size_t first, std::size_t second) {
+    return zone_fit.are_in_one_zone(step.candidates[first], step.candidates[second]);
+  };
+  // A part of a station that has tripped as a whole explains no more than none of it.
+  const unsigned all = (1U << step.candidates.size()) - 1;
+  const unsigned previous = mask;
+  for (const unsigned start : {0U, previous, all}) {
+    if (start == 0 || get_log_odds(start) > get_log_odds(mask) - wrong_size_log_odds) {
+      mask = std::ranges::max(
+          {mask, search_masks(start, step.candidates.size(), get_log_odds, are_alternatives)}, {},
+          get_log_odds);
+    }
+  }
   const TripScore& best = get_score(mask);
-  const SampleIndex age = newest - step.last_index;
-  const bool has_lost_power = step.follows_fault
-                                  ? has_frequency_fallen(step.before_index, best.output_mw)
-                                  : step.has_pickup;
-  // No fault lasts longer.
-  const bool has_waited = age > ShedSchedule::max_fault_count && !step.follows_fault;
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
-    const TripScore& running = get_score(mask ^ 1U << index);
-    const bool has_course = best.zone_log_odds - running.zone_log_odds > certain_log_odds;
-    const bool has_size = best.log_odds - running.log_odds > certain_fault_log_odds;
-    // A silent station shows little of its machine, and a fault there would be a second failure.
-    const bool is_silent =
-        context.history.back().is_missing[to_index(grid_->units[step.candidates[index]].bus)];
-    const bool is_distinct =
-        best.is_explained &&
-        (step.follows_fault ? has_course && has_size
-                            : has_course || (is_silent && has_size && age >= schedule_.jump_count));
-    certain_mask |= has_lost_power && (has_waited || is_distinct) ? 1U << index : 0;
+    const unsigned bit = 1U << index;
+    if ((mask & bit) != 0 &&
+        is_trip_certain(step, step.candidates[index], best, get_score(mask ^ bit))) {
+      certain_mask |= bit;
+    }
   }
   assume_trips(step, mask);
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
@@ -407,20 +442,18 @@ void DeficitEstimator::apply_unit_status(const UnitStates& previous_states) {
   const BalanceSample& sample = recorder_.get_history().back();
   const SampleIndex earliest_scan_index = to_sample_index(states_.get_earliest_time());
   const SampleIndex scan_index = to_sample_index(states_.get_telemetry_time());
-  for (const TrippedUnit& trip : std::vector(trips_.begin(), trips_.end())) {
-    if (trip.is_inferred && trip.index + 1 < earliest_scan_index &&
-        states_.get_states()[trip.unit].is_online) {
-      remove_inferred_trips(trip.index);
-    }
-  }
-  for (PowerStep& step : steps_) {
-    std::erase_if(step.candidates, [&](std::uint32_t unit) {
-      return step.first_index + 1 < earliest_scan_index && states_.get_states()[unit].is_online;
-    });
-  }
   for (TrippedUnit& trip : trips_) {
     trip.is_certain |= !states_.get_states()[trip.unit].is_online;
     trip.is_inferred &= states_.get_states()[trip.unit].is_online;
+  }
+  for (PowerStep& step : steps_) {
+    // A trip in a fault may have come at its end. The age of an undated scan is a guess, which
+    // weighs less than the flows.
+    if (step.last_index < earliest_scan_index &&
+        !(step.has_certain_trip && header_.is_telemetry_undated())) {
+      step.candidates.clear();
+      remove_inferred_trips(step.first_index);
+    }
   }
   for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {
     if (states_.get_states()[unit].is_online || !units.is_online(unit, sample.index) ||
@@ -447,6 +480,7 @@ void DeficitEstimator::apply_unit_status(const UnitStates& previous_states) {
     if (best != nullptr) {
       add_trip(previous_states, unit, best->first_index, best->before_index, false);
       best->has_trip = true;
+      infer_trips(*best);
     } else {
       units.set_trip(unit, sample.index + 1);
       begin_step(PowerStep::Kind::unread, sample.index + 1);

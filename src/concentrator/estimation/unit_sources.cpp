@@ -193,7 +193,9 @@ void UnitSources::apply_telemetry(const UnitStates& states, BalanceHistory& hist
     if (state.is_online && !is_online(unit, never - 1) &&
         (record.start_index == never ||
          to_sample_index(states.get_earliest_time()) > record.trip_index + count_samples(10s))) {
-      record.start_index = history.empty() ? 0 : history.back().index;
+      // It has run since the scan, and may have tripped since.
+      record.start_index = history.empty() ? 0 : std::min(index, history.back().index);
+      ++revision_;
       record.output_error = {};
       record.trip_index = never;
     }

@@ -45,6 +45,7 @@ class UnitSources {
   /// The model of a tripped unit lacked `error` of its output. `set_trip` resets it.
   void set_output_error(std::size_t unit, PowerEstimate error) {
     units_[unit].output_error = error;
+    units_[unit].start_index = 0;  // A later start would make a step of that error.
   }
   double get_output_sigma_mw(std::size_t unit) const { return units_[unit].output_error.sigma_mw; }
 
@@ -54,6 +55,7 @@ class UnitSources {
   bool is_online(std::size_t unit, SampleIndex index) const {
     return index >= units_[unit].start_index && index < units_[unit].trip_index;
   }
+  SampleIndex get_trip_index(std::size_t unit) const { return units_[unit].trip_index; }
   bool is_metered(const BalanceSample& sample, std::size_t unit) const;
   /// Whether a unit that is online has no believable meter.
   bool has_models(const BalanceSample& sample) const;

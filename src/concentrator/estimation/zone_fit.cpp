@@ -1,6 +1,7 @@
 #include "concentrator/estimation/zone_fit.hpp"
 #include "common/core/median.hpp"
 
+#include <numbers>
 #include <set>
 
 #include "concentrator/estimation/flow_fit.hpp"
@@ -52,6 +53,15 @@ constexpr double interpolated_swing_share = 0.4;
 // sample, and keeps this share of that change for the next.
 constexpr double unknown_rate_share = 0.04;
 constexpr double rate_retention = 0.9;
+
+// A faulty frequency sensor has errors of about these sizes, and this is the logarithm of the odds
+// against one.
+constexpr double bias_sigma_hz = 0.05;
+constexpr double drift_sigma_hz_per_s = 0.2;
+constexpr double sensor_defect_log_odds = 4;
+
+/// The stated error of an upset model is a bound, and the real one may be this share of it.
+constexpr double excess_error_scale = 0.25;
 
 /// A model is unusable if it may be wrong by this share of its rating.
 constexpr double max_model_error_share = 0.1;
@@ -143,6 +153,7 @@ ZoneFit::ZoneFit(const BalanceContext& context, const std::deque<PowerStep>& ste
       }
       if (zone_ids[line.from_bus] == id && zone_ids[line.to_bus] != id) {
         lines.push_back(line);
+        zone.mw_per_rad += line.mw_per_rad;
       }
     }
     zone.noise_mw = measure_noise_mw(context.history, step.before_index, lines);
@@ -176,13 +187,13 @@ ZoneFit::ZoneFit(const BalanceContext& context, const std::deque<PowerStep>& ste
 }
 
 /// A Bayesian regression of the changes from sample to sample on the errors of lines and machines.
-double ZoneFit::fit_zone(const Zone& zone, bool ignores_upset) const {
+double ZoneFit::fit_zone(const Zone& zone, Defect defect) const {
   std::vector<std::size_t> units;
   double rate_variance = 0;
   for (const std::size_t unit : zone.units) {
     const BalanceSample& first = *zone.points[zone.points.size() > 1 ? 1 : 0].sample;
     const double rating_mva = context_->grid.units[unit].rating_mva;
-    if (ignores_upset &&
+    if (defect == Defect::model &&
         context_->units.get_output(first, unit).source > UnitOutput::Source::meter &&
         estimate_unknown_swing_mw(context_->grid, first, unit) >
             max_model_error_share * rating_mva) {
@@ -203,8 +214,13 @@ double ZoneFit::fit_zone(const Zone& zone, bool ignores_upset) const {
     return point.scale * mw - point.load_mw - point.export_mw;
   };
   const Eigen::Index line_count = zone.points.front().errors_mw.size();
-  const Eigen::Index size = line_count + machine_error_count + 2;
+  const Eigen::Index size = line_count + machine_error_count + 4;
+  const Eigen::Index bias_state = size - 4;
+  const Eigen::Index drift_state = size - 3;
   const Eigen::Index rate_state = size - 2;
+  const double mw_per_hz = defect == Defect::sensor
+                               ? zone.mw_per_rad * 2 * std::numbers::pi * to_seconds(sample_period)
+                               : 0;
   Eigen::VectorXd means = Eigen::VectorXd::Zero(size);
   Eigen::MatrixXd covariance = Eigen::MatrixXd::Identity(size, size);
   double log_likelihood = 0;
@@ -219,7 +235,11 @@ double ZoneFit::fit_zone(const Zone& zone, bool ignores_upset) const {
     }
     Eigen::VectorXd loadings = Eigen::VectorXd::Zero(size);
     loadings.head(line_count) = next.errors_mw - point->errors_mw;
-    loadings[rate_state] = std::sqrt(rate_variance);
+    loadings[bias_state] = mw_per_hz * bias_sigma_hz;
+    loadings[drift_state] =
+        mw_per_hz * drift_sigma_hz_per_s *
+        to_seconds((next.sample->index - zone.points[1].sample->index) * sample_period);
+    double swing_variance = 0;
     // What the zone draws may be a constant power or a constant impedance.
     loadings[size - 1] = (sum_residual_mw(*point) - sum_residual_mw(zone.points.front())) *
                          (next.scale / point->scale - 1);
@@ -241,14 +261,18 @@ double ZoneFit::fit_zone(const Zone& zone, bool ignores_upset) const {
           loadings[line_count + error] +=
               single_machine_scale * (values.model.errors_mw[error] - previous.errors_mw[error]);
         }
-        const double unknown_mw = estimate_unknown_swing_mw(context_->grid, *next.sample, unit);
+        swing_variance +=
+            std::pow(swing_rate_share * (defect == Defect::excess_error ? excess_error_scale : 1) *
+                         estimate_unknown_swing_mw(context_->grid, *next.sample, unit),
+                     2);
         variance +=
             std::pow(change_error_share * (values.model.inertial_mw - previous.inertial_mw), 2) +
-            std::pow(swing_error_share * values.swing_mw + swing_rate_share * unknown_mw, 2);
+            std::pow(swing_error_share * values.swing_mw, 2);
       } else {
         variance += std::pow(meter_noise_share * output.mva.real(), 2);
       }
     }
+    loadings[rate_state] = std::sqrt(rate_variance + swing_variance);
     const Eigen::VectorXd gains = covariance * loadings;
     variance += loadings.dot(gains);
     const double innovation_mw =
@@ -271,7 +295,9 @@ bool ZoneFit::are_in_one_zone(std::size_t first_unit, std::size_t second_unit) c
 double ZoneFit::compute_log_likelihood() const {
   double log_likelihood = 0;
   for (const Zone& zone : zones_) {
-    log_likelihood += std::max(fit_zone(zone, false), fit_zone(zone, true));
+    log_likelihood += std::max({fit_zone(zone, Defect::none), fit_zone(zone, Defect::excess_error),
+                                fit_zone(zone, Defect::model),
+                                fit_zone(zone, Defect::sensor) - sensor_defect_log_odds});
   }
   return log_likelihood;
 }

@@ -35,10 +35,18 @@ class ZoneFit {
     std::vector<std::size_t> units;
     std::vector<Point> points;  ///< The first is from before the step.
     double noise_mw = 0;
+    double mw_per_rad = 0;  ///< Of the lines that leave it.
   };
 
-  /// With `ignores_upset`, a model that is upset or interpolated is replaced by an unknown swing.
-  double fit_zone(const Zone& zone, bool ignores_upset) const;
+  /// What may be wrong with the inputs.
+  enum class Defect : std::uint8_t {
+    none,
+    excess_error,  ///< An upset model is much better than its stated error.
+    model,  ///< A model that is upset or interpolated is useless, and its machine swings freely.
+    sensor  ///< The frequency of one bus is biased, or drifts.
+  };
+
+  double fit_zone(const Zone& zone, Defect defect) const;
 
   const BalanceContext* context_;
   std::vector<Zone> zones_;
