@@ -113,52 +113,6 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   }
 }
 
-/// `held_mw` is the sum of all held entries, which the steps of a ramp reach together.
-bool IncidentAccount::may_release(const DeficitEstimator& estimator, const Entry& entry,
-                                  double held_mw) const {
-  const PowerStep& step = *entry.step;
-  const SampleIndex age = estimator.get_newest_index() - step.first_index;
-  // What a doubtful trip leaves may be a part of one fault.
-  if (step.has_trip && !step.has_certain_trip && age <= ShedSchedule::max_fault_count) {
-    return false;
-  }
-  // More than the unmetered sources gave is a resistive fault, or load.
-  if (entry.mw > step.supply_mw + step.size.sigma_mw) {
-    return step.may_be_trip && age > ShedSchedule::max_fault_count &&
-           entry.mw > estimator.get_resolution_mw();
-  }
-  const double inertia = estimator.get_swing_model().get_inertia(estimator.get_newest_index());
-  if (is_frequency_urgent(estimator.get_trace(), schedule_, held_mw / inertia)) {
-    return true;
-  }
-  const double prompt_mw = ShedSchedule::undersized_share *
-                           schedule_.get_standalone_mw(estimator.get_header().load_mw());
-  const bool exceeds_switching = entry.mw > estimator.get_resolution_mw();
-  const bool has_fallen = estimator.has_frequency_fallen(step.before_index, entry.mw);
-  const bool is_lasting = age >= ShedSchedule::lasting_loss_count;
-  const bool is_large = entry.mw > prompt_mw;
-  const bool is_located = !step.zone.empty() && !entry.is_remainder;
-  if (step.follows_fault || entry.is_remainder) {
-    // A line that opens at the clearing changes the losses, at no single bus.
-    return has_fallen && exceeds_switching &&
-           (is_lasting
-                ? is_located || is_large || is_frequency_low(estimator.get_trace(), schedule_)
-                : is_located && is_large && !step.may_return);
-  }
-  if (step.kind == Kind::gap) {
-    return exceeds_switching && has_fallen && step.size.sigma_mw < entry.mw / 10;
-  }
-  if (step.has_pickup && is_large &&
-      (is_located || (age >= schedule_.confirmation_count && !step.may_return))) {
-    return true;
-  }
-  return age > ShedSchedule::max_fault_count &&
-         ((is_located && step.has_pickup && exceeds_switching) ||
-          (has_fallen &&
-           (held_mw > prompt_mw || is_frequency_low(estimator.get_trace(), schedule_) ||
-            (is_lasting && entry.mw > 1.5 * estimator.get_resolution_mw()))));
-}
-
 void IncidentAccount::update_unreleased_loss(const DeficitEstimator& estimator,
                                              const Tally& tally) {
   const SampleIndex now = estimator.get_newest_index();
@@ -276,8 +230,13 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
     return std::transform_reduce(tally.held.begin(), tally.held.end(), 0.0, std::plus(),
                                  [](const Entry& entry) { return entry.mw; });
   };
-  for (const double held_mw = sum_held_mw(); const Entry& entry : tally.held) {
-    if (entry.mw > 0 && may_release(estimator, entry, held_mw)) {
+  const double held_mw = sum_held_mw();
+  const HeldTotal total{
+      held_mw, held_mw > 0 && is_frequency_low(estimator.get_trace(), schedule_),
+      is_frequency_urgent(estimator.get_trace(), schedule_,
+                          held_mw / estimator.get_swing_model().get_inertia(now))};
+  for (const Entry& entry : tally.held) {
+    if (entry.mw > 0 && may_release_step(estimator, schedule_, entry, total)) {
       release_indexes_[entry.step->first_index] = now;
     }
   }

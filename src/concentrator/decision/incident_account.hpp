@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "concentrator/estimation/deficit_estimator.hpp"
+#include "concentrator/estimation/step_release.hpp"
 
 namespace zomara {
 
@@ -48,12 +48,7 @@ class IncidentAccount {
   IncidentDeficit advance_incident(const DeficitEstimator& estimator, double load_error_mw);
 
  private:
-  /// What remains of one step.
-  struct Entry {
-    const PowerStep* step = nullptr;
-    double mw = 0;
-    bool is_remainder = false;  ///< A later step has undone much of it, as a clearing does.
-  };
+  using Entry = HeldStep;
 
   /// The events so far, in the order of their onsets.
   struct Tally {
@@ -70,7 +65,6 @@ class IncidentAccount {
   static void add_loss(SampleIndex before_index, SampleIndex index, double mw, Tally& tally);
   void add_step(const DeficitEstimator& estimator, std::size_t step_index, Tally& tally) const;
   void move_released_entries(SampleIndex index, Tally& tally) const;
-  bool may_release(const DeficitEstimator& estimator, const Entry& entry, double held_mw) const;
   void update_unreleased_loss(const DeficitEstimator& estimator, const Tally& tally);
   static void add_reread(const Reread& reread, Tally& tally);
   void sum_net_deficit(const DeficitEstimator& estimator, std::size_t step_count,

@@ -1,10 +1,18 @@
 #include "concentrator/estimation/balance_fitter.hpp"
 
+#include "concentrator/estimation/oscillation_fit.hpp"
+
 namespace zomara {
 namespace {
 
 /// The level before a step is the mean of this many samples.
 constexpr int baseline_count = count_samples(600ms);
+
+/// An oscillation needs this many.
+constexpr int oscillation_baseline_count = count_samples(4s);
+
+/// The logarithm of the odds against an oscillation.
+constexpr double oscillation_log_odds = 8;
 
 // Standard errors, each as a share of the quantity that it names.
 constexpr double meter_noise_share = 0.005;
@@ -37,6 +45,20 @@ constexpr double remainder_log_odds = 3;
 
 /// Line losses are computed again once a source's size has changed by this share.
 constexpr double source_change_share = 0.1;
+
+/// The steps of a ramp are at most this far apart, and this large.
+constexpr int max_ramp_interval_count = count_samples(2s);
+constexpr double max_ramp_step_mw = 2 * ShedSchedule::min_loss_mw;
+
+/// A ramp shows as a series of small steps, between which the level goes on moving.
+bool is_ramp(const PowerStep& step, const PowerStep& next) {
+  const auto is_small = [](const PowerStep& item) {
+    return (item.kind == PowerStep::Kind::unlocated || item.kind == PowerStep::Kind::located) &&
+           !item.has_trip && item.size.mean_mw > 0 && item.size.mean_mw < max_ramp_step_mw;
+  };
+  return is_small(step) && is_small(next) && (step.zone.empty() || next.zone.empty()) &&
+         next.first_index - step.first_index < max_ramp_interval_count;
+}
 
 }  // namespace
 
@@ -101,6 +123,7 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
   double swing_mw = 0;
   double modelled_mw = 0;
   double upset_mw = 0;
+  double energy_mw_s = 1e-9;
   for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
     const UnitValues& values = sample.units[unit];
     const UnitOutput output = context.units.get_output(sample, unit);
@@ -108,6 +131,9 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
     const double unit_swing_mw =
         std::min<double>(values.swing_mw, earlier.units[unit].swing_mw + load_change_mw);
     swing_mw += context.units.is_online(unit, sample.index) ? unit_swing_mw : 0;
+    const double unit_energy_mw_s = context.grid.units[unit].get_kinetic_energy_mw_s();
+    energy_mw_s += unit_energy_mw_s;
+    equation.modelled_share += output.source > UnitOutput::Source::meter ? unit_energy_mw_s : 0;
     if (output.source == UnitOutput::Source::meter) {
       noise_variance += std::pow(meter_noise_share * output.mva.real(), 2);
     } else if (output.source == UnitOutput::Source::bus_frequency) {
@@ -132,6 +158,7 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
       modelled_mw += std::abs(values.model.setpoint_mw);
     }
   }
+  equation.modelled_share /= energy_mw_s;
   Eigen::VectorXcd injections_mva = sum_injections_mva(context, sample);
   equation.surplus_mw = injections_mva.real().sum();
   for (const Source& source : sources_) {
@@ -169,8 +196,11 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
   const BalanceHistory& history = context.history;
   const auto open_step = std::ranges::find(steps, false, &PowerStep::is_final);
   const SampleIndex newest = history.back().index;
+  const bool may_oscillate =
+      oscillation_ || std::any_of(open_step, steps.end(), std::mem_fn(&PowerStep::is_gradual));
   const SampleIndex first =
-      std::max((open_step == steps.end() ? newest : open_step->before_index) - baseline_count,
+      std::max((open_step == steps.end() ? newest : open_step->before_index) -
+                   (may_oscillate ? oscillation_baseline_count : baseline_count),
                history.front().index);
   const std::size_t first_step =
       std::ranges::lower_bound(steps, first, {}, &PowerStep::last_index) - steps.begin();
@@ -213,14 +243,20 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
          index <= std::min(step.last_index, newest); ++index) {
       equations[index - first].is_valid = false;
     }
-    const bool is_gradual = step.kind == PowerStep::Kind::unread;
+    const bool starts_ramp = step_index + 1 < steps.size() && is_ramp(step, steps[step_index + 1]);
+    const SampleIndex ramp_end = starts_ramp ? steps[step_index + 1].before_index : 0;
+    for (SampleIndex index = std::max(step.last_index + 1, first); index <= ramp_end; ++index) {
+      equations[index - first].drift_mw +=
+          ShedSchedule::min_loss_mw / 2 / std::sqrt(ramp_end - step.last_index);
+    }
+    const bool is_gradual = starts_ramp || step.kind == PowerStep::Kind::unread;
     const bool has_jump = step.last_index > step.before_index;
     jumps.push_back({static_cast<int>(step.before_index + 1 - first),
                      step.has_trip ? std::hypot(explained_jump_mw, step.trip_sigma_mw)
                                    : (has_jump ? unbounded_jump_mw : 0),
                      is_gradual});
   }
-  Result result{fit_levels(equations, jumps), first_step};
+  Result result{fit_levels(equations, jumps, oscillation_), first_step};
   // Another loss may have come with a trip, or hidden in its swing.
   int remainder_count = 0;
   for (Eigen::Index index = 0; index < std::ssize(jumps); ++index) {
@@ -237,10 +273,43 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
     result.prior_sigmas_mw.push_back(jump.sigma_mw);
   }
   if (remainder_count > 0) {
-    result.fit = fit_levels(equations, jumps);
+    result.fit = fit_levels(equations, jumps, oscillation_);
     result.fit.log_likelihood -= remainder_log_odds * remainder_count;
   }
+  problem_ = {first, first_step, std::move(equations), std::move(jumps)};
   return result;
+}
+
+std::optional<SampleIndex> BalanceFitter::update_oscillation(const BalanceContext& context,
+                                                             const std::deque<PowerStep>& steps) {
+  auto [first, first_step, equations, jumps] = problem_;
+  std::vector<LevelJump> sharp_jumps;
+  for (std::size_t index = 0; index < jumps.size(); ++index) {
+    const PowerStep& step = steps[first_step + index];
+    if (!step.is_gradual) {
+      sharp_jumps.push_back(jumps[index]);
+      continue;
+    }
+    for (SampleIndex sample = std::max(step.before_index + 1, first); sample <= step.last_index;
+         ++sample) {
+      equations[sample - first].is_valid = find_by_index(context.history, sample) != nullptr;
+    }
+  }
+  if (!oscillation_ && sharp_jumps.size() == jumps.size()) {
+    return std::nullopt;
+  }
+  const double steady_log_likelihood = fit_levels(equations, jumps).log_likelihood;
+  if (oscillation_ && fit_levels(equations, jumps, oscillation_).log_likelihood <
+                          steady_log_likelihood - oscillation_log_odds) {
+    oscillation_.reset();
+  }
+  const double min_log_likelihood =
+      oscillation_ ? fit_levels(equations, jumps, oscillation_).log_likelihood - 1e-6
+                   : steady_log_likelihood + oscillation_log_odds;
+  const std::optional<Oscillation> oscillation = fit_oscillation(
+      equations, sharp_jumps, context.history.back().tabled_mw, oscillation_, min_log_likelihood);
+  oscillation_ = oscillation ? oscillation : oscillation_;
+  return oscillation ? std::optional(first) : std::nullopt;
 }
 
 }  // namespace zomara

@@ -33,7 +33,20 @@ class BalanceFitter {
   /// `context.history` is not empty.
   Result fit_steps(const BalanceContext& context, const std::deque<PowerStep>& steps);
 
+  /// Tests whether the newest fit has an oscillation. If one explains its gradual steps, returns
+  /// its first sample.
+  std::optional<SampleIndex> update_oscillation(const BalanceContext& context,
+                                                const std::deque<PowerStep>& steps);
+
  private:
+  /// The input of the newest fit.
+  struct Problem {
+    SampleIndex first_index = 0;
+    std::size_t first_step = 0;
+    std::vector<BalanceEquation> equations;
+    std::vector<LevelJump> jumps;
+  };
+
   /// An unmetered injection from sample `first` to before `end`, which drives line losses.
   struct Source {
     Eigen::Index bus = 0;
@@ -50,6 +63,8 @@ class BalanceFitter {
   bool update_sources(const std::deque<PowerStep>& steps, std::size_t first_step, double max_mw);
   BalanceEquation build_equation(const BalanceContext& context, const BalanceSample& sample);
 
+  Problem problem_;
+  std::optional<Oscillation> oscillation_;
   std::vector<Source> sources_;
   std::deque<CachedEquation> equations_;
   Eigen::VectorXd first_angles_rad_;  ///< At the first of `equations_`, as is the next.

@@ -27,13 +27,6 @@ struct BusResiduals {
   double pickup_mw = 0;            ///< How much more the modelled rotors give up.
   double modelled_mvar = 0;        ///< The largest change of an unmetered unit's Mvar.
 
-  /// The RMS of `drawn_mva` in standard errors, over the zones that have no modelled unit, less
-  /// the few largest. It is about 1 for losses and switched lines, and 0 with too few such zones.
-  double passive_misfit = 0;
-  /// The change of frequency at the modelled rotors, and at their buses, weighted by inertia.
-  double rotor_change_hz = 0;
-  double bus_change_hz = 0;
-
   /// `bus` holds a total, and comes first.
   std::vector<std::size_t> list_zone(Eigen::Index bus) const;
 

@@ -14,9 +14,6 @@ constexpr int retention_count = count_samples(50s);
 /// A smaller drift, as a share of the resolution, is within that of the level itself.
 constexpr double min_unread_drift_share = 0.02;
 
-/// The flows are read over this many samples after a jump. Later, swings dominate them.
-constexpr int location_count = 6;
-
 /// Voltage relief and governors hide at most the rest of the fall that a loss causes.
 constexpr double min_fall_share = 0.25;
 
@@ -280,6 +277,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
     }
   }
   review_trips();
+  review_oscillation();
 }
 
 }  // namespace zomara

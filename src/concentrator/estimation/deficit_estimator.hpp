@@ -67,6 +67,9 @@ class DeficitEstimator {
   const wire::TableHeader& get_header() const { return header_; }
 
  private:
+  /// The flows are read over this many samples after a jump. Later, swings dominate them.
+  static constexpr int location_count = 6;
+
   /// A meter has shown its unit's breaker open since sample `index`.
   struct TripClaim {
     std::uint32_t unit = 0;
@@ -97,8 +100,14 @@ class DeficitEstimator {
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);
   std::optional<SampleIndex> detect_step() const;
   void classify_step(PowerStep& step);
+  bool is_gradual(const PowerStep& step) const;
+  void review_oscillation();
+  double sum_moved_mw(const PowerStep& step) const;
+  void locate_step(PowerStep& step, const BusResiduals& residuals) const;
+
+  bool is_fault(const PowerStep& step, const BusResiduals& residuals) const;
+  bool detect_sag(PowerStep& step, const BusResiduals& residuals);
   bool merge_reversed_steps();
-  bool is_phase_jump(const PowerStep& step, const BusResiduals& residuals) const;
   void begin_fault();
   void track_fault(PowerStep& step);
   void replay_fault();
@@ -138,8 +147,7 @@ class DeficitEstimator {
   std::deque<TrippedUnit> trips_;
   std::deque<Reread> rereads_;
   std::vector<TripClaim> claims_;
-  Eigen::VectorXcd fault_pattern_;  ///< By bus: how the newest fault's onset changed the phasor.
-  SampleIndex clearing_index_ = 0;  ///< When its clearing was noticed.
+  SampleIndex clearing_index_ = 0;  ///< When the newest fault's clearing was noticed.
   bool may_open_unread_ = false;
 };
 

@@ -1,30 +1,44 @@
 #include "concentrator/estimation/step_filter.hpp"
 
+#include <Eigen/Geometry>
+
 namespace zomara {
 namespace {
 
 constexpr Eigen::Index error_state = BalanceEquation::term_count;
 constexpr Eigen::Index level_state = error_state + 1;
-constexpr Eigen::Index measured_state_count = level_state + 1;
+
+/// The phasor of an oscillation, and its rate.
+constexpr Eigen::Index oscillation_state = level_state + 1;
+constexpr Eigen::Index oscillation_state_count = 4;
 
 /// A model error fades in about half of a machine's swing.
 constexpr double error_retention = 1 - 1.0 / count_samples(300ms);
 
+/// An oscillation takes at least this long to reach its amplitude.
+constexpr double min_growth_count = count_samples(1s);
+
 constexpr double unbounded_sigma_mw = 1e4;
 
-}  // namespace
-
-PowerEstimate LevelFit::sum_jumps(Eigen::Index first, Eigen::Index end) const {
-  const double variance = covariance.block(first, first, end - first, end - first).sum();
-  return {jumps_mw.segment(first, end - first).sum(), std::sqrt(std::max(variance, 0.0))};
-}
-
-LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps) {
+template <bool has_oscillation>
+LevelFit run_filter(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps,
+                    const Oscillation& oscillation) {
+  constexpr Eigen::Index measured_state_count =
+      oscillation_state + (has_oscillation ? oscillation_state_count : 0);
   const Eigen::Index size = measured_state_count + std::ssize(jumps);
   Eigen::VectorXd means = Eigen::VectorXd::Zero(size);
   Eigen::MatrixXd covariance = Eigen::MatrixXd::Zero(size, size);
   covariance.diagonal().head<level_state>().setOnes();
   covariance(level_state, level_state) = std::pow(unbounded_sigma_mw, 2);
+  Eigen::Matrix4d transition;
+  if constexpr (has_oscillation) {
+    const Eigen::Matrix2d rotation = Eigen::Rotation2Dd(oscillation.step_rad).matrix();
+    transition << rotation, rotation, Eigen::Matrix2d::Zero(), rotation;
+    const double rate_mw = oscillation.amplitude_mw / min_growth_count;
+    covariance.diagonal().segment<oscillation_state_count>(oscillation_state) =
+        Eigen::Array4d(oscillation.amplitude_mw, oscillation.amplitude_mw, rate_mw, rate_mw)
+            .square();
+  }
 
   LevelFit fit{.innovations = std::vector<double>(equations.size())};
   Eigen::Matrix<double, measured_state_count, 1> loadings;
@@ -55,10 +69,24 @@ LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const 
     covariance.row(error_state) *= error_retention;
     covariance.col(error_state) *= error_retention;
     covariance(error_state, error_state) += 1 - std::pow(error_retention, 2);
+    if constexpr (has_oscillation) {
+      means.segment<oscillation_state_count>(oscillation_state).applyOnTheLeft(transition);
+      for (Eigen::Index state = 0; state < count; ++state) {
+        covariance.block<oscillation_state_count, 1>(oscillation_state, state)
+            .applyOnTheLeft(transition);
+      }
+      for (Eigen::Index state = 0; state < count; ++state) {
+        covariance.block<1, oscillation_state_count>(state, oscillation_state)
+            .applyOnTheRight(transition.transpose());
+      }
+      covariance.diagonal().segment<2>(oscillation_state + 2).array() +=
+          std::pow(oscillation.growth_mw, 2);
+      loadings.template tail<oscillation_state_count>() << equation.modelled_share, 0, 0, 0;
+    }
     if (!equation.is_valid) {
       continue;
     }
-    loadings << equation.terms_mw, equation.model_error_mw, 1;
+    loadings.template head<oscillation_state>() << equation.terms_mw, equation.model_error_mw, 1;
     auto gain = gains.head(count);
     gain.noalias() = covariance.topLeftCorner(count, measured_state_count).lazyProduct(loadings);
     const double sigma_mw = std::sqrt(loadings.dot(gains.head<measured_state_count>()) +
@@ -76,6 +104,19 @@ LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const 
   fit.jumps_mw = means.tail(std::ssize(jumps));
   fit.covariance = covariance.bottomRightCorner(std::ssize(jumps), std::ssize(jumps));
   return fit;
+}
+
+}  // namespace
+
+PowerEstimate LevelFit::sum_jumps(Eigen::Index first, Eigen::Index end) const {
+  const double variance = covariance.block(first, first, end - first, end - first).sum();
+  return {jumps_mw.segment(first, end - first).sum(), std::sqrt(std::max(variance, 0.0))};
+}
+
+LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps,
+                    const std::optional<Oscillation>& oscillation) {
+  return oscillation ? run_filter<true>(equations, jumps, *oscillation)
+                     : run_filter<false>(equations, jumps, {});
 }
 
 }  // namespace zomara

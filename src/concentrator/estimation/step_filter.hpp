@@ -1,6 +1,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <optional>
 #include <span>
 
 #include "concentrator/estimation/grid_playback.hpp"
@@ -8,7 +9,7 @@
 namespace zomara {
 
 /// The power balance of one sample, in MW:
-///   surplus = level + sum of (coefficient * term) + model error + noise.
+///   surplus = level + sum of (coefficient * term) + model error + oscillation + noise.
 /// The level is what no unit and no feeder explains. It rises when an unmetered source is lost.
 struct BalanceEquation {
   /// The first terms are the errors of modelled machines. Each coefficient is standard normal.
@@ -20,6 +21,14 @@ struct BalanceEquation {
   double noise_mw = 0;        ///< The standard deviation of an error of this sample alone.
   double model_error_mw = 0;  ///< That of an error that lasts for part of a swing.
   double drift_mw = 0;        ///< That of the level's change since the previous sample.
+  double modelled_share = 0;  ///< Of the inertia. It scales an oscillation.
+};
+
+/// A sinusoid whose phasor changes at a rate that is a random walk.
+struct Oscillation {
+  double step_rad = 0;      ///< For each sample.
+  double amplitude_mw = 0;  ///< The standard deviation of its first phasor.
+  double growth_mw = 0;     ///< That of the change of the rate with each sample.
 };
 
 /// The level may jump before equation `index`, by an amount with this standard deviation.
@@ -41,6 +50,7 @@ struct LevelFit {
 };
 
 /// A Kalman filter over `equations`. `jumps` ascend by index.
-LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps);
+LevelFit fit_levels(std::span<const BalanceEquation> equations, std::span<const LevelJump> jumps,
+                    const std::optional<Oscillation>& oscillation = {});
 
 }  // namespace zomara

@@ -1,0 +1,146 @@
+#include "concentrator/estimation/network_check.hpp"
+
+#include <numeric>
+
+namespace zomara {
+namespace {
+
+/// The standard error of one line's reactance against the others'.
+constexpr double reactance_error_share = 0.1;
+
+// The noise of the phasor across a line, and what each sample's frequency adds to that.
+constexpr double phasor_noise_pu = 4e-4;
+constexpr double angle_walk_rad = 1.5e-4;
+
+/// No relay measures Mvar. With a third of them motors, loads change theirs by about this multiple
+/// of their MW for each per unit of voltage.
+constexpr double load_mvar_gain = 1.5;
+
+/// A feeder that opens takes this share of its MW as Mvar.
+constexpr double opening_error_share = 0.4;
+
+/// Two losses, and a tap changer with its neighbours, affect this many zones.
+constexpr std::size_t max_event_zone_count = 5;
+
+/// A sag affects more than this share of the zones that it reaches.
+constexpr double min_sag_zone_share = 0.2;
+
+/// The errors of R/X make each kind of flow leave this share of itself as the other.
+constexpr double coupling_error_share = 0.03;
+
+/// The squared residual of a zone that has no modelled unit, and the variances of its two errors.
+/// Each has the MW and then the Mvar.
+struct ZoneError {
+  Eigen::Array2d squares = Eigen::Array2d::Zero();
+  Eigen::Array2d flow_variances = Eigen::Array2d::Zero();
+  Eigen::Array2d noise_variances = Eigen::Array2d::Zero();
+};
+
+std::vector<ZoneError> list_zone_errors(const BalanceContext& context, SampleIndex before,
+                                        SampleIndex first, SampleIndex last) {
+  const std::optional<BusResiduals> residuals = compute_residuals(context, before, first, last);
+  if (!residuals) {
+    return {};
+  }
+  const std::vector<std::size_t>& zones = residuals->zones;
+  const BalanceSample& start = *find_by_index(context.history, before);
+  const BalanceSample& end = *find_by_index(context.history, last);
+  const Eigen::VectorXcd changes = compute_phasor_changes(context.history, before, last);
+  const double noise_pu = std::hypot(phasor_noise_pu, angle_walk_rad * std::sqrt(last - before));
+  std::vector<ZoneError> errors(zones.size());
+  for (const auto& [from, to, mw_per_rad, resistance_ratio] : context.network.get_branches()) {
+    for (const std::size_t zone : {zones[from], zones[to]}) {
+      if (zones[from] != zones[to]) {
+        const std::complex<double> flow_mva = mw_per_rad * (changes[from] - changes[to]);
+        const Eigen::Array2d flows_mva(flow_mva.imag(), flow_mva.real());
+        errors[zone].flow_variances += (reactance_error_share * flows_mva).square() +
+                                       (coupling_error_share * flows_mva.reverse()).square();
+        // A lost source has fed the line with an unknown flow, whose Mvar losses have gone too.
+        errors[zone].flow_variances[1] +=
+            std::pow(2 * flow_mva.imag() * flow_mva.imag() / mw_per_rad, 2);
+        errors[zone].noise_variances += std::pow(noise_pu * mw_per_rad, 2);
+      }
+    }
+  }
+  for (Eigen::Index bus = 0; bus < changes.size(); ++bus) {
+    const std::complex<double> drawn_mva = residuals->drawn_mva[bus];
+    errors[bus].squares = Eigen::Array2d(drawn_mva.real(), drawn_mva.imag()).square();
+    Eigen::Array2d& variances = errors[zones[bus]].noise_variances;
+    variances += std::pow(opening_error_share * (end.loads_mw[bus] - start.loads_mw[bus]), 2) +
+                 std::pow(std::max(start.load_noise_mw, end.load_noise_mw), 2) /
+                     static_cast<double>(changes.size());
+    variances[1] += std::pow(load_mvar_gain * start.loads_mw[bus] * changes[bus].real(), 2);
+  }
+  for (std::size_t unit = 0; unit < start.units.size(); ++unit) {
+    if (context.units.is_online(unit, before) && !context.units.is_metered(end, unit)) {
+      errors[zones[to_index(context.grid.units[unit].bus)]] = {};
+    }
+  }
+  std::erase_if(errors, [](const ZoneError& error) { return error.flow_variances.isZero(0); });
+  return errors;
+}
+
+std::optional<double> compute_misfit(const std::vector<ZoneError>& errors, double noise_ratio) {
+  if (errors.size() < 2 * max_event_zone_count) {
+    return std::nullopt;
+  }
+  std::vector<double> squares;
+  squares.reserve(errors.size());
+  for (const ZoneError& error : errors) {
+    squares.push_back(
+        (error.squares / (error.flow_variances + noise_ratio * noise_ratio * error.noise_variances))
+            .sum());
+  }
+  const auto quantile =
+      squares.begin() + std::max<std::ptrdiff_t>(
+                            max_event_zone_count,
+                            std::lround(min_sag_zone_share * static_cast<double>(squares.size())));
+  std::ranges::nth_element(squares, quantile, std::greater());
+  return std::sqrt(*quantile);
+}
+
+}  // namespace
+
+Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleIndex from,
+                                        SampleIndex to) {
+  const BalanceSample& start = *std::ranges::lower_bound(history, from, {}, &BalanceSample::index);
+  const BalanceSample& end = *std::ranges::lower_bound(history, to, {}, &BalanceSample::index);
+  return (end.voltages_pu - start.voltages_pu) +
+         std::complex(0.0, 1.0) * (end.angles_rad - start.angles_rad);
+}
+
+std::optional<double> measure_network_misfit(const BalanceContext& context, SampleIndex before,
+                                             SampleIndex first, SampleIndex last) {
+  std::vector<ZoneError> errors = list_zone_errors(context, before, first, last);
+  if (!compute_misfit(errors, 1)) {
+    return std::nullopt;
+  }
+  // A zone that the step has not reached says nothing.
+  std::erase_if(errors, [](const ZoneError& error) {
+    return (error.flow_variances < error.noise_variances / 4).all();
+  });
+  // Lost reports and oscillations add to the noise, as the samples before the step show.
+  const double earlier_misfit =
+      compute_misfit(list_zone_errors(context, 2 * before - last, before, before), 1).value_or(0);
+  return compute_misfit(errors, std::max(1.0, earlier_misfit)).value_or(0);
+}
+
+double measure_slip_hz(const BalanceContext& context, SampleIndex before) {
+  const BalanceSample& start = *find_by_index(context.history, before);
+  const BalanceSample& end = context.history.back();
+  double sum = 0;
+  double energy_mw_s = 1e-9;
+  for (std::size_t unit = 0; unit < start.units.size(); ++unit) {
+    const Unit& data = context.grid.units[unit];
+    const auto get_slip_hz = [&](const BalanceSample& sample) {
+      return sample.units[unit].model.deviation_hz - sample.deviations_hz[to_index(data.bus)];
+    };
+    if (context.units.get_output(end, unit).source == UnitOutput::Source::model) {
+      energy_mw_s += data.get_kinetic_energy_mw_s();
+      sum += data.get_kinetic_energy_mw_s() * (get_slip_hz(end) - get_slip_hz(start));
+    }
+  }
+  return sum / energy_mw_s;
+}
+
+}  // namespace zomara

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "concentrator/estimation/bus_residuals.hpp"
+
+namespace zomara {
+
+/// Three times the step of a tap changer.
+inline constexpr double min_dip_pu = 0.03;
+
+/// By bus: the change of the voltage, and j times that of the angle. A missing sample is replaced
+/// by the next.
+Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleIndex from,
+                                        SampleIndex to);
+
+/// How far the phasors' change from sample `before` to the samples from `first` to `last` is from
+/// Kirchhoff's law: the standard errors that more buses exceed than any real event affects. It
+/// omits the buses of modelled units. Returns nothing if that leaves too few, or a sample is
+/// missing.
+std::optional<double> measure_network_misfit(const BalanceContext& context, SampleIndex before,
+                                             SampleIndex first, SampleIndex last);
+
+/// How much the speed of the modelled rotors has risen over the frequency of their buses since
+/// sample `before`, as a mean that is weighted by inertia.
+double measure_slip_hz(const BalanceContext& context, SampleIndex before);
+
+}  // namespace zomara

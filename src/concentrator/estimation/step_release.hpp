@@ -1,0 +1,26 @@
+#pragma once
+
+#include "concentrator/estimation/deficit_estimator.hpp"
+
+namespace zomara {
+
+/// What remains of a step of lost power, which no trip explains.
+struct HeldStep {
+  const PowerStep* step = nullptr;
+  double mw = 0;
+  bool is_remainder = false;  ///< A later step has undone much of it, as a clearing does.
+};
+
+/// What frequency says about the held steps together.
+struct HeldTotal {
+  double mw = 0;
+  bool is_low = false;     ///< Frequency is at the edge of the steady band.
+  bool is_urgent = false;  ///< It cannot wait for generation to return.
+};
+
+/// Whether `held` may be shed now: no fault, switching or oscillation explains it, and it is not
+/// generation that may still return.
+bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
+                      const HeldStep& held, const HeldTotal& total);
+
+}  // namespace zomara
