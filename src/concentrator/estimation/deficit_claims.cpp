@@ -46,15 +46,23 @@ bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
     return newest - claim.index >= schedule_.confirmation_count &&
            swing_model_->get_inertia(newest) * fall_hz_per_s > min_confirmed_share * output_mw;
   }
-  const PowerEstimate change = sum_recent_steps(before.index);
-  return (change.mean_mw - 2 * change.sigma_mw) / output_mw > min_confirmed_share - 1;
+  const PowerEstimate loss = measure_claimed_loss(claim, output_mw);
+  return (loss.mean_mw - 2 * loss.sigma_mw) / output_mw > min_confirmed_share;
 }
 
-/// A false claim leaves the unit's output as a surplus, beside what a fault before it has drawn.
 PowerEstimate DeficitEstimator::sum_recent_steps(SampleIndex index) const {
   const auto first = std::ranges::lower_bound(steps_, index - ShedSchedule::max_fault_count, {},
                                               &PowerStep::last_index);
   return sum_steps(first - steps_.begin(), steps_.size());
+}
+
+/// What the balance has lost of `output_mw`. A meter that falls falsely leaves its fall as a
+/// surplus, beside what a fault before it has drawn, and a false status leaves no fall.
+PowerEstimate DeficitEstimator::measure_claimed_loss(const TripClaim& claim,
+                                                     double output_mw) const {
+  PowerEstimate loss = sum_recent_steps(claim.index - 2);
+  loss.mean_mw += output_mw - recorder_.get_history().back().units[claim.unit].meter.mw;
+  return loss;
 }
 
 /// If the meter has missed samples, its unit has tripped at the first step since its last reading.
@@ -101,12 +109,12 @@ void DeficitEstimator::check_claims() {
       add_trip(states_, claim.unit, claim.index, claim.index - 2, false);
       return true;
     }
-    const PowerEstimate change = sum_recent_steps(claim.index - 2);
+    const double output_mw = sample.units[claim.unit].get_mechanical_mw();
+    const PowerEstimate loss = measure_claimed_loss(claim, output_mw);
     const bool is_refuted =
         sample.index - claim.index > ShedSchedule::lasting_loss_count ||
         (sample.index - claim.index >= schedule_.jump_count &&
-         (change.mean_mw + 2 * change.sigma_mw) / sample.units[claim.unit].get_mechanical_mw() <
-             -min_confirmed_share);
+         (loss.mean_mw + 2 * loss.sigma_mw) / output_mw < 1 - min_confirmed_share);
     if (is_refuted) {
       recorder_.reject_meter(claim.unit, claim.index - 1);
       fit_steps();

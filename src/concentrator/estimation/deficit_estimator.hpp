@@ -122,6 +122,7 @@ class DeficitEstimator {
   void remove_inferred_trips(SampleIndex index);
   SampleIndex find_trip_index(std::uint32_t unit) const;
   void check_claims();
+  PowerEstimate measure_claimed_loss(const TripClaim& claim, double output_mw) const;
   bool is_claim_confirmed(const TripClaim& claim) const;
   void find_candidates(PowerStep& step, const BusResiduals& residuals);
   SampleIndex find_flow_end(const PowerStep& step) const;

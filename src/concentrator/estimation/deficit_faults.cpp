@@ -59,7 +59,9 @@ bool DeficitEstimator::is_fault(const PowerStep& step, const BusResiduals& resid
   double unknown_mvar = model_mvar_error_share * residuals.modelled_mvar;
   for (const TrippedUnit& trip : trips_) {
     if (trip.index > step.before_index - schedule_.jump_count) {
-      unknown_mvar += trip.is_inferred ? grid_->units[trip.unit].rating_mva / 2 : 0;
+      // A trip that explains all the MW is believed for any Mvar that its unit can give.
+      const double rating_share = step.is_explained ? 0.5 : 0.25;
+      unknown_mvar += trip.is_inferred ? rating_share * grid_->units[trip.unit].rating_mva : 0;
     }
   }
   const double load_mw = swing_model_->get_load_mw();

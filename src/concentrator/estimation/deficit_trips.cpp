@@ -302,20 +302,27 @@ DeficitEstimator::TripScore DeficitEstimator::score_trips(const PowerStep& step,
     }
   }
   const double size_mw = std::abs(step.size.mean_mw);
-  const bool has_wrong_size =
-      trip_count > 0 && score.remainder_zone.empty() &&
+  const bool has_remainder =
+      trip_count > 0 &&
       size_mw > std::max(max_size_error_share * score.output_mw, get_resolution_mw() / 2);
-  score.is_explained =
-      !has_wrong_size && flows.unexplained_mw < max_unexplained_share * (score.output_mw + size_mw);
+  const bool has_wrong_size =
+      has_remainder && (score.remainder_zone.empty() || step.size.mean_mw < 0);
+  const bool is_supplied = step.size.mean_mw < std::max(0.0, step.supply_mw) + step.size.sigma_mw;
+  score.is_explained = !has_wrong_size && (is_supplied || !has_remainder) &&
+                       flows.unexplained_mw < max_unexplained_share * (score.output_mw + size_mw);
   double prior_log_odds = -further_trip_log_odds * std::max(0, trip_count - 1);
   if (trip_count > 0 && step.size.mean_mw < -(1 - min_flow_share) * score.output_mw) {
     prior_log_odds -= impossible_log_odds;
   } else if (has_wrong_size) {
     prior_log_odds -= wrong_size_log_odds;
-  } else if (step.size.mean_mw > std::max(0.0, step.supply_mw) + step.size.sigma_mw) {
+  } else if (!is_supplied) {
     prior_log_odds -= trip_count == 0 || size_mw > get_resolution_mw() ? unsupplied_log_odds : 0;
   } else if (trip_count == 0) {
-    prior_log_odds -= supplied_log_odds;
+    // A source's loss is shed at once, and is larger than the trip that looks like it. So the trip
+    // is preferred until the zone's flows can tell.
+    prior_log_odds -= get_newest_index() - step.last_index > schedule_.jump_count
+                          ? supplied_log_odds
+                          : -supplied_log_odds;
   }
   if (trip_count == 0 && step.follows_fault) {
     // The step may be no loss at all, which the filter's wide prior does not allow for.
@@ -348,8 +355,15 @@ bool DeficitEstimator::is_trip_certain(const PowerStep& step, std::uint32_t unit
   const bool has_size = best.size_log_odds - running.size_log_odds > certain_size_log_odds &&
                         zone_log_odds > min_zone_log_odds &&
                         age >= (is_silent ? schedule_.jump_count : primary_clearing_count);
-  return step.has_pickup && (age > ShedSchedule::max_fault_count ||
-                             (best.is_explained && (zone_log_odds > certain_log_odds || has_size)));
+  const bool may_have_cleared = std::ranges::any_of(steps_, [&](const PowerStep& later) {
+    return later.first_index > step.first_index && later.kind != PowerStep::Kind::unread &&
+           later.first_index <= step.first_index + ShedSchedule::max_fault_count &&
+           (later.last_index >= get_newest_index() ||
+            later.size.mean_mw < -(1 - min_flow_share) * best.output_mw);
+  });
+  const bool has_lasted = age > ShedSchedule::max_fault_count || (best.is_explained && has_size);
+  return step.has_pickup && ((best.is_explained && zone_log_odds > certain_log_odds) ||
+                             (has_lasted && !may_have_cleared));
 }
 
 /// Chooses the candidates without which the balance and the flows are best explained. The model of
@@ -386,7 +400,10 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
     }
     return scores[item];
   };
-  const auto get_log_odds = [&](unsigned item) { return get_score(item).log_odds; };
+  const auto get_log_odds = [&](unsigned item) {
+    // Load has opened for a certain trip, so only clear evidence replaces it.
+    return get_score(item).log_odds + certain_log_odds * std::popcount(item & certain_mask);
+  };
   const auto are_alternatives = [&](std::size_t first, std::size_t second) {
     return zone_fit.are_in_one_zone(step.candidates[first], step.candidates[second]);
   };
@@ -453,6 +470,18 @@ void DeficitEstimator::apply_unit_status(const UnitStates& previous_states) {
         !(step.has_certain_trip && header_.is_telemetry_undated())) {
       step.candidates.clear();
       remove_inferred_trips(step.first_index);
+    }
+  }
+  for (std::uint32_t unit = 0; unit < previous_states.get_states().size(); ++unit) {
+    // A unit that the scan shows for the first time may have tripped since.
+    for (PowerStep& step : steps_) {
+      if (states_.get_states()[unit].is_online && !previous_states.get_states()[unit].is_online &&
+          !step.is_final && step.last_index >= earliest_scan_index &&
+          step.last_index < sample.index && step.candidates.size() < max_candidate_count &&
+          std::ranges::count(step.zone, to_index(grid_->units[unit].bus)) > 0) {
+        step.candidates.push_back(unit);
+        infer_trips(step);
+      }
     }
   }
   for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {

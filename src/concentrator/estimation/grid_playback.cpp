@@ -108,6 +108,9 @@ void GridPlayback::set_outputs(const UnitStates& units) {
     const double governor_mw = point == nullptr ? 0 : point->units[index].governor_mw;
     units_[index].output_mw = std::clamp(state.is_online ? state.output_mw - governor_mw : 0,
                                          unit.get_min_mw(), unit.max_mw);
+    // A unit that comes online has had its output for a while, so its model does not ramp to it.
+    units_[index].needs_restart |= state.is_online && !units_[index].has_output;
+    units_[index].has_output = state.is_online;
   }
 }
 
@@ -296,7 +299,8 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
   if (previous != nullptr) {
     advance_machines(previous->phasors, frame.phasors);
   }
-  for (UnitModel& model : units_) {
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    UnitModel& model = units_[unit];
     const bool has_slipped = std::ranges::any_of(model.machines, [&](const auto& machine) {
       return !(machine.get_emf_pu().real() > 0 && std::abs(machine.get_speed_pu()) < max_slip_pu);
     });
@@ -305,7 +309,11 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
         (model.has_started_in_fault && std::abs(voltage_pu - 1) < 0.02)) {
       model.setpoint_mw = model.output_mw;
       start_machines(model, frame.phasors, 0);
+    } else if (model.needs_restart) {
+      model.setpoint_mw = model.output_mw;
+      start_machines(model, frame.phasors, points_.back().units[unit].inertial_mw);
     }
+    model.needs_restart = false;
   }
   // Governors see the rotors, which a phase jump does not move.
   advance_governors(trace.get_sustained_deviation_hz());

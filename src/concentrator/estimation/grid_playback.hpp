@@ -69,6 +69,8 @@ class GridPlayback {
     double output_mw = 0;
     double setpoint_mw = 0;
     bool is_online = false;
+    bool has_output = false;  ///< The newest telemetry shows it online.
+    bool needs_restart = false;
     bool has_started_in_fault = false;  ///< Its exciters then hold the wrong voltage.
   };
 

@@ -140,6 +140,12 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
     Record& record = units_[unit];
     UnitValues& values = sample.units[unit];
+    if (history.size() > 1 && is_metered(history.end()[-2], unit) &&
+        is_online(unit, sample.index)) {
+      // The meter has already shown what telemetry now tells the model.
+      record.offset_mva -=
+          values.model.setpoint_mw - history.end()[-2].units[unit].model.setpoint_mw;
+    }
     values.offset_mva = record.offset_mva;
     if (is_metered(sample, unit)) {
       check_meter(history, grid, unit);
@@ -193,8 +199,18 @@ void UnitSources::apply_telemetry(const UnitStates& states, BalanceHistory& hist
     if (state.is_online && !is_online(unit, never - 1) &&
         (record.start_index == never ||
          to_sample_index(states.get_earliest_time()) > record.trip_index + count_samples(10s))) {
-      // It has run since the scan, and may have tripped since.
-      record.start_index = history.empty() ? 0 : std::min(index, history.back().index);
+      // Its output was a part of the level, and must leave it at no sample. Its rotor has answered
+      // steps since the scan at least.
+      const float governor_mw = sample == nullptr ? 0 : sample->units[unit].model.governor_mw;
+      for (BalanceSample& earlier : history) {
+        UnitResponse& model = earlier.units[unit].model;
+        model.setpoint_mw = static_cast<float>(state.output_mw) - governor_mw;
+        if (earlier.index < index) {
+          model.inertial_mw = 0;
+          model.errors_mw = {};
+        }
+      }
+      record.start_index = 0;
       ++revision_;
       record.output_error = {};
       record.trip_index = never;

@@ -45,7 +45,6 @@ class UnitSources {
   /// The model of a tripped unit lacked `error` of its output. `set_trip` resets it.
   void set_output_error(std::size_t unit, PowerEstimate error) {
     units_[unit].output_error = error;
-    units_[unit].start_index = 0;  // A later start would make a step of that error.
   }
   double get_output_sigma_mw(std::size_t unit) const { return units_[unit].output_error.sigma_mw; }
 

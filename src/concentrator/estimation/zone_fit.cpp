@@ -63,6 +63,9 @@ constexpr double sensor_defect_log_odds = 4;
 /// The stated error of an upset model is a bound, and the real one may be this share of it.
 constexpr double excess_error_scale = 0.25;
 
+/// The logarithm of the odds against the unmetered generation being in one given zone.
+constexpr double source_log_odds = 2;
+
 /// A model is unusable if it may be wrong by this share of its rating.
 constexpr double max_model_error_share = 0.1;
 
@@ -105,7 +108,7 @@ double measure_noise_mw(const BalanceHistory& history, SampleIndex last,
 
 ZoneFit::ZoneFit(const BalanceContext& context, const std::deque<PowerStep>& steps,
                  const PowerStep& step)
-    : context_(&context) {
+    : context_(&context), supply_mw_(std::max(0.0, step.supply_mw)) {
   auto sample =
       std::ranges::lower_bound(context.history, step.before_index, {}, &BalanceSample::index);
   const BalanceSample& start = *sample;
@@ -241,7 +244,8 @@ double ZoneFit::fit_zone(const Zone& zone, Defect defect) const {
         to_seconds((next.sample->index - zone.points[1].sample->index) * sample_period);
     double swing_variance = 0;
     // What the zone draws may be a constant power or a constant impedance.
-    loadings[size - 1] = (sum_residual_mw(*point) - sum_residual_mw(zone.points.front())) *
+    loadings[size - 1] = std::hypot(sum_residual_mw(*point) - sum_residual_mw(zone.points.front()),
+                                    defect == Defect::source ? supply_mw_ : 0) *
                          (next.scale / point->scale - 1);
     double variance = std::pow(noise_scale * zone.noise_mw, 2) +
                       std::pow(line_remainder_share, 2) * loadings.head(line_count).squaredNorm() +
@@ -295,9 +299,10 @@ bool ZoneFit::are_in_one_zone(std::size_t first_unit, std::size_t second_unit) c
 double ZoneFit::compute_log_likelihood() const {
   double log_likelihood = 0;
   for (const Zone& zone : zones_) {
-    log_likelihood += std::max({fit_zone(zone, Defect::none), fit_zone(zone, Defect::excess_error),
-                                fit_zone(zone, Defect::model),
-                                fit_zone(zone, Defect::sensor) - sensor_defect_log_odds});
+    log_likelihood +=
+        std::max({fit_zone(zone, Defect::none), fit_zone(zone, Defect::excess_error),
+                  fit_zone(zone, Defect::model), fit_zone(zone, Defect::source) - source_log_odds,
+                  fit_zone(zone, Defect::sensor) - sensor_defect_log_odds});
   }
   return log_likelihood;
 }

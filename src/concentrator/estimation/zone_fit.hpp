@@ -42,13 +42,15 @@ class ZoneFit {
   enum class Defect : std::uint8_t {
     none,
     excess_error,  ///< An upset model is much better than its stated error.
-    model,  ///< A model that is upset or interpolated is useless, and its machine swings freely.
-    sensor  ///< The frequency of one bus is biased, or drifts.
+    model,   ///< A model that is upset or interpolated is useless, and its machine swings freely.
+    source,  ///< The unmetered generation is in the zone, and keeps its power as voltage falls.
+    sensor   ///< The frequency of one bus is biased, or drifts.
   };
 
   double fit_zone(const Zone& zone, Defect defect) const;
 
   const BalanceContext* context_;
+  double supply_mw_;
   std::vector<Zone> zones_;
 };
 

@@ -38,7 +38,55 @@ TEST(ClosedLoop, RelievesALossWithNoUnitWithinTheGoal) {
 }
 
 TEST(ClosedLoop, FindsAnUnmeteredTripByPlayback) {
-  EXPECT_THAT(run_events(largest_trip, false), HoldsPromises());
+  const Verdict verdict = run_events(largest_trip, false);
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 200);
+}
+
+TEST(ClosedLoop, OpensNothingForAFaultThatDrawsAsMuchAsATrip) {
+  EXPECT_THAT(run_events("{at_s = 2.29, type = 'short_circuit', substation = 'S02', "
+                         "resistance_pu = 0.5, reactance_pu = 0.1, duration_s = 0.2}",
+                         false),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, FindsThreeUnmeteredTripsInOneJump) {
+  const Verdict verdict = run_events(
+      "{at_s = 2.61, type = 'unit_trip', unit = 'G04'},"
+      "{at_s = 2.625, type = 'unit_trip', unit = 'G05'},"
+      "{at_s = 2.64, type = 'unit_trip', unit = 'G03'}",
+      false, "day");
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(2).value(), 300);
+}
+
+TEST(ClosedLoop, FindsAnUnmeteredTripAtAClearingBeforeFrequencyFalls) {
+  const Verdict verdict = run_events(
+      "{at_s = 2.733, type = 'short_circuit', substation = 'S16', duration_s = 0.136, "
+      "phases = 'double_line_to_ground', resistance_pu = 0.026},"
+      "{at_s = 2.869, type = 'unit_trip', unit = 'G03'}",
+      false);
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 350);
+}
+
+TEST(ClosedLoop, KeepsATripAtTheEndOfASagThatAScanPrecedes) {
+  EXPECT_THAT(run_events("{at_s = 2.827, type = 'voltage_sag', substation = 'S32', "
+                         "voltage_pu = 0.881, phase_deg = -4.9, duration_s = 0.268},"
+                         "{at_s = 3.046, type = 'unit_trip', unit = 'G01'}",
+                         false, "night"),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, SizesAnUnmeteredUnitThatTripsAsItStarts) {
+  const Verdict verdict =
+      FleetRig(parse_scenario("duration_s = 14\ndispatch = 'day'\n"
+                              "system = {unit_meters = false}\noutput_mw = {G02 = 0}\nevent = ["
+                              "{at_s = 0.232, type = 'unit_start', unit = 'G02', mw = 95, "
+                              "duration_s = 17}, {at_s = 2.705, type = 'unit_trip', unit = 'G02'}]",
+                              "case.toml"))
+          .run_scenario();
+  EXPECT_THAT(verdict, HoldsPromises());
 }
 
 TEST(ClosedLoop, FindsTwoUnmeteredTripsThatOverlap) {

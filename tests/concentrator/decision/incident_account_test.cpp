@@ -19,8 +19,9 @@ constexpr GridTime event_time = start_time + 4007ms;
 class TrackedGrid {
  public:
   /// `source_mw` is by bus, as in `PlantSettings`.
-  explicit TrackedGrid(std::vector<double> source_mw = {})
-      : plant(grid, {.output_mw = grid.dispatches[0].output_mw, .source_mw = std::move(source_mw)},
+  explicit TrackedGrid(std::vector<double> source_mw = {}, Grid tracked_grid = load_grid())
+      : grid(std::move(tracked_grid)),
+        plant(grid, {.output_mw = grid.dispatches[0].output_mw, .source_mw = std::move(source_mw)},
               start_time) {
     for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
       tabled_mw_[to_index(grid.feeders[index].bus)] += plant.get_feeder_mw(to_id<FeederId>(index));
@@ -33,8 +34,10 @@ class TrackedGrid {
     while (plant.get_time() < time) {
       plant.advance_sample();
       if (plant.get_telemetry() && plant.get_time() < event_time) {
-        estimator.set_header(
-            make_telemetry_header(grid, *plant.get_telemetry(), plant.get_time(), tabled_mw_));
+        wire::TableHeader header =
+            make_telemetry_header(grid, *plant.get_telemetry(), plant.get_time(), tabled_mw_);
+        corrupt_header(header);
+        estimator.set_header(header);
       }
       if (estimator.is_ready()) {
         estimator.add_frame(make_frame());
@@ -50,12 +53,14 @@ class TrackedGrid {
   double get_deficit_mw() const { return incident.net.mean_mw; }
   double get_loss_mw(std::size_t index = 0) const { return plant.get_record().losses.at(index).mw; }
 
-  Grid grid = load_grid();
+  Grid grid;
   SystemOptions options{.unit_meters = false};
   Plant plant;
   DeficitEstimator estimator{grid, options};
   IncidentDeficit incident;
   std::function<void(BusFrame&)> corrupt_frame = [](BusFrame&) {};
+  std::function<void(wire::TableHeader&)> corrupt_header = [](wire::TableHeader&) {};
+  std::function<void(std::vector<MeterSample>&)> read_meters = [](std::vector<MeterSample>&) {};
   double highest_deficit_mw = 0;
   bool was_frequency_low = false;
 
@@ -79,6 +84,7 @@ class TrackedGrid {
                            select_middle);
     std::ranges::transform(voltages_pu, std::back_inserter(frame.buses.voltages_pu), select_middle);
     corrupt_frame(frame.buses);
+    read_meters(frame.meters);
     return frame;
   }
 
@@ -101,6 +107,54 @@ TEST(IncidentAccount, NamesAndSizesEachTrippedUnit) {
                 testing::ElementsAre(testing::Field(&TrippedUnit::unit, unit)));
     EXPECT_NEAR(run.get_deficit_mw(), run.get_loss_mw(), 0.02 * run.get_loss_mw());
   }
+}
+
+TEST(IncidentAccount, UnitThatTelemetryShowsLateMakesNoStep) {
+  TrackedGrid run;
+  run.corrupt_header = [&](wire::TableHeader& header) {
+    if (run.plant.get_time() < start_time + 1500ms) {
+      header.set_online_units(header.online_units() & ~std::uint64_t{1 << 2});
+    }
+  };
+  run.run_until(start_time + 4s);
+  EXPECT_TRUE(run.estimator.get_swing_model().is_online(2, run.estimator.get_newest_index()));
+  EXPECT_THAT(run.estimator.get_steps(), testing::IsEmpty());
+}
+
+TEST(IncidentAccount, FalseOpenStatusOfARunningUnitIsNoTrip) {
+  TrackedGrid run;
+  run.read_meters = [&](std::vector<MeterSample>& meters) {
+    const UnitSample& sample = run.plant.get_unit_samples()[2];
+    meters[2] = {static_cast<float>(sample.output_mw), static_cast<float>(sample.output_mvar),
+                 run.plant.get_time() < event_time};
+  };
+  run.run_until(event_time + 2s);
+  EXPECT_THAT(run.estimator.get_trips(), testing::IsEmpty());
+  EXPECT_EQ(run.highest_deficit_mw, 0);
+}
+
+TEST(IncidentAccount, NamesOneOfTwoUnitsAtABus) {
+  Grid grid = load_grid();
+  grid.units[3].bus = grid.units[2].bus;
+  for (const std::uint32_t unit : {2, 3}) {
+    TrackedGrid run({}, grid);
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(unit)});
+    run.run_until(event_time + 240ms);
+    EXPECT_THAT(run.estimator.get_trips(),
+                testing::ElementsAre(testing::Field(&TrippedUnit::unit, unit)));
+    EXPECT_NEAR(run.get_deficit_mw(), run.get_loss_mw(), 0.02 * run.get_loss_mw());
+  }
+}
+
+TEST(IncidentAccount, SizesATripWhoseBusDrifts) {
+  TrackedGrid run;
+  run.corrupt_frame = [&](BusFrame& frame) {
+    const double drift_s = std::max(0.0, to_seconds(run.plant.get_time() - event_time + 150ms));
+    frame.deviations_hz[0] -= static_cast<float>(0.2 * drift_s);
+  };
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(0)});
+  run.run_until(event_time + 700ms);
+  EXPECT_NEAR(run.highest_deficit_mw, run.get_loss_mw(), 0.05 * run.get_loss_mw());
 }
 
 /// Returns whether the trip of `unit` is still known after a scan from before it arrives at `age`.
