@@ -1,7 +1,6 @@
 #include "concentrator/decision/cut_planner.hpp"
 
 #include "common/protocol/table_orders.hpp"
-#include "concentrator/decision/frequency_need.hpp"
 #include "concentrator/decision/silent_reservation.hpp"
 
 namespace zomara {
@@ -149,17 +148,14 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
   const CutProgress progress = sum_progress(entries, request.reach_mw);
   // While unread load is reserved, that covers what it has opened. The tolerance applies to all of
   // the cut.
-  const PowerEstimate& net = request.reach_mw > 0.0 ? incident_.read_net : incident_.net;
+  const PowerEstimate& net = request.reach_mw ? incident_.read_net : incident_.net;
   const double sigmas = std::clamp(tolerable_mw / (net.sigma_mw + 1e-9) - 1, final_bound_sigmas,
                                    age < final_estimate_count ? bound_sigmas : final_bound_sigmas);
   request.limit_mw = add_tolerance(deficit_mw - sigmas * net.sigma_mw) - (deficit_mw - net.mean_mw);
   // To replace silent load in advance risks an over-shed, and gains only relief or needed time.
-  if (progress.reserved_mw > 0 &&
+  if (progress.reserved_mw > 0 && progress.reserved_mw < 2 * tolerable_mw &&
       is_under_shed(request.limit_mw - progress.reserved_mw, net.mean_mw)) {
-    if (progress.reserved_mw < 2 * tolerable_mw) {
-      request.limit_mw = std::min(request.limit_mw, net.mean_mw);
-    }
-    request.reach_mw = deficit_mw;
+    request.limit_mw = std::min(request.limit_mw, net.mean_mw);
   }
   request.limit_mw -=
       std::min(sum_error_mw(entries, deficit_mw), add_tolerance(deficit_mw) - deficit_mw);
@@ -170,23 +166,16 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
   return request;
 }
 
-/// Raises `request` to what frequency needs. Returns whether that is more.
-bool CutPlanner::request_top_up(const DeficitEstimator& estimator, const CutProgress& progress,
-                                SampleIndex last_opening_index, CutRequest& request) {
-  const SampleIndex now = estimator.get_newest_index();
-  if (now >= evaluated_index_ + evaluation_period_count &&
-      progress.moving_mw + progress.reserved_mw == 0) {
-    // Every concentrator evaluates the same samples.
-    evaluated_index_ = now - now % evaluation_period_count;
-    const ShedSoFar shed{progress.expected_mw,
-                         std::max(0.0, request.target_mw - progress.expected_mw),
-                         last_opening_index, top_up_ ? top_up_->unseen_onset : std::nullopt};
-    if (const double mw = size_frequency_need_mw(estimator, incident_, shed, schedule_); mw > 0) {
-      top_up_ = {
-          get_first_index(), now, progress.expected_mw + shed.shortfall_mw + mw,
-          top_up_ ? top_up_->unseen_onset : find_unseen_onset(estimator.get_trace(), schedule_)};
-    }
+void CutPlanner::measure_top_up(const DeficitEstimator& estimator, ShedSoFar shed) {
+  shed.unseen_onset = top_up_ ? top_up_->unseen_onset : std::nullopt;
+  if (const double mw = size_frequency_need_mw(estimator, incident_, shed, schedule_); mw > 0) {
+    top_up_ = {get_first_index(), estimator.get_newest_index(), shed.mw + shed.shortfall_mw + mw,
+               top_up_ ? shed.unseen_onset : find_unseen_onset(estimator.get_trace(), schedule_)};
   }
+}
+
+/// Raises `request` to what frequency needs. Returns whether that is more.
+bool CutPlanner::request_top_up(SampleIndex now, CutRequest& request) const {
   if (!top_up_ || top_up_->first_index != get_first_index() ||
       now - top_up_->index >= ShedSchedule::max_fault_count ||
       top_up_->total_mw <= request.target_mw) {
@@ -210,15 +199,25 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
   const GridTime onset = to_sample_time(incident_.last_index);
   const GridTime order_time = now - onset < order_hold_time ? onset : now;
   const std::uint64_t order_id = get_active_order(estimator.get_header(), order_time).order_id();
-  std::vector<LedgerEntry> entries = ledger.list_entries(now, order_id, get_first_index());
-  std::erase_if(entries,
-                [&](const LedgerEntry& entry) { return !has_feeder[to_index(entry.feeder)]; });
+  const auto list_entries = [&](SampleIndex first_index) {
+    std::vector<LedgerEntry> entries = ledger.list_entries(now, order_id, first_index);
+    std::erase_if(entries,
+                  [&](const LedgerEntry& entry) { return !has_feeder[to_index(entry.feeder)]; });
+    return entries;
+  };
+  const std::vector<LedgerEntry> entries = list_entries(get_first_index());
   CutRequest request = request_deficit(estimator, entries);
-  const CutProgress progress = sum_progress(entries, request.reach_mw);
   unread_load_ = sum_unread_load(entries, request.reach_mw);
   load_error_mw_ = sum_load_error_mw(entries);
-  const bool is_top_up =
-      request_top_up(estimator, progress, ledger.get_last_opening_index(), request);
+  const SampleIndex newest = estimator.get_newest_index();
+  if (newest >= evaluated_index_ + evaluation_period_count) {
+    // Every concentrator evaluates the same samples.
+    evaluated_index_ = newest - newest % evaluation_period_count;
+    const double shed_mw = sum_progress(entries, request.reach_mw).expected_mw;
+    measure_top_up(estimator, {shed_mw, std::max(0.0, request.target_mw - shed_mw),
+                               list_entries(newest - max_need_window_count)});
+  }
+  const bool is_top_up = request_top_up(newest, request);
   const std::optional<CutSelection> selection = select_rank(entries, request);
   if (!selection) {
     return std::nullopt;
@@ -231,7 +230,7 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
   if (incident_.unit) {
     round.set_unit(*incident_.unit);
   }
-  if (request.reach_mw > 0.0) {
+  if (request.reach_mw) {
     round.set_reserved_mw(static_cast<float>(ShedSchedule::cut_off_share * incident_.released_mw));
   }
   return summary;

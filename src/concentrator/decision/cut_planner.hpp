@@ -1,6 +1,6 @@
 #pragma once
 
-#include "concentrator/decision/incident_account.hpp"
+#include "concentrator/decision/frequency_need.hpp"
 #include "concentrator/decision/rank_selection.hpp"
 
 namespace zomara {
@@ -41,8 +41,8 @@ class CutPlanner {
 
   CutRequest request_deficit(const DeficitEstimator& estimator,
                              std::span<const LedgerEntry> entries) const;
-  bool request_top_up(const DeficitEstimator& estimator, const CutProgress& progress,
-                      SampleIndex last_opening_index, CutRequest& request);
+  void measure_top_up(const DeficitEstimator& estimator, ShedSoFar shed);
+  bool request_top_up(SampleIndex now, CutRequest& request) const;
 
   /// The sample from which openings count toward the present cut.
   SampleIndex get_first_index() const;

@@ -28,6 +28,9 @@ constexpr Duration max_frame_gap = 5 * sample_period;
 /// The balance needs this much of a baseline.
 constexpr Duration min_history_time = 100ms;
 
+/// An incident of several losses lasts up to this long.
+constexpr Duration max_deferral_time = 30s;
+
 /// Summaries continue for this long after one substation has read a low frequency.
 constexpr Duration low_reading_hold_time = 400ms;
 
@@ -182,8 +185,7 @@ bool FleetMonitor::is_deferring(GridTime now, const Peer& peer) const {
            other.history_start < peer.history_start - min_history_time;
   };
   return peer.history_start > now - min_history_time ||
-         (now - peer.history_start < ShedSchedule::incident_count * sample_period &&
-          std::ranges::any_of(peers_, knows_more));
+         (now - peer.history_start < max_deferral_time && std::ranges::any_of(peers_, knows_more));
 }
 
 bool FleetMonitor::can_decide(GridTime now) const {

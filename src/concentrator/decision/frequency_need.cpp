@@ -25,8 +25,20 @@ constexpr int recovery_delay_count = count_samples(3500ms);
 /// A cut is commanded this long before its deadline, so that failed relays can be replaced.
 constexpr int completion_count = count_samples(500ms);
 
+/// After a fault, the imbalance must exceed this many standard errors of the fault's own step.
+constexpr double fault_error_sigmas = 2.5;
+
 /// The present fall of frequency is measured over this long.
 constexpr int fall_window_count = count_samples(200ms);
+
+/// Exciters have reversed the dip of any loss that the grid survives above this mean voltage.
+constexpr double critical_voltage_pu = 0.88;
+
+/// Five times the noise of one bus's voltage.
+constexpr double min_decline_pu = 0.005;
+
+/// Each round against a voltage collapse sheds this share of the load that the dip has relieved.
+constexpr double collapse_shed_share = 0.5;
 
 /// The share of the allowed fall that is a safety margin.
 constexpr double safety_share = 0.15;
@@ -44,6 +56,163 @@ SampleIndex find_settled_index(const DeficitEstimator& estimator) {
   return std::max(step == steps.rend() ? 0 : step->last_index + 1,
                   estimator.get_trips().empty() ? 0 : estimator.get_trips().back().index + 1);
 }
+
+/// Whether the mean voltage is critical and still falls, with no fault to explain it.
+bool is_voltage_collapsing(const DeficitEstimator& estimator, const ShedSchedule& schedule) {
+  const SampleIndex now = estimator.get_newest_index();
+  const auto get_voltage_pu = [&](int age) {
+    return estimator.get_trace().get_means().get_point(now - age).voltage_pu;
+  };
+  constexpr int half_count = fall_window_count / 2;
+  return now - find_settled_index(estimator) - schedule.jump_count >= urgent_window_count &&
+         get_voltage_pu(0) < critical_voltage_pu &&
+         get_voltage_pu(0) < get_voltage_pu(half_count) - min_decline_pu &&
+         get_voltage_pu(half_count) < get_voltage_pu(fall_window_count) - min_decline_pu;
+}
+
+/// Measures what frequency needs at the newest sample.
+class NeedMeasurement {
+ public:
+  NeedMeasurement(const DeficitEstimator& estimator, const IncidentDeficit& incident,
+                  const ShedSoFar& shed, const ShedSchedule& schedule)
+      : estimator_(estimator),
+        trace_(estimator.get_trace()),
+        incident_(incident),
+        shed_(shed),
+        schedule_(schedule),
+        now_(estimator.get_newest_index()),
+        settled_count_(now_ - find_settled_index(estimator) - schedule.jump_count) {}
+
+  /// What stops a fall that cannot wait.
+  double size_emergency_mw() const {
+    const double fall_hz_per_s =
+        trace_.get_means().find_fall_hz_per_s(now_ - urgent_window_count, now_).value_or(0);
+    if (settled_count_ < urgent_window_count || fall_hz_per_s <= 0 ||
+        !is_frequency_urgent(trace_, schedule_, fall_hz_per_s)) {
+      return 0;
+    }
+    double mw = bound_imbalance_mw(urgent_window_count);
+    if (schedule_.threatens_minimum(trace_.get_lowest_deviation_hz(), fall_hz_per_s / 2)) {
+      // Exciters raise the load for a second after a shed. What is shed for that stays as a
+      // surplus.
+      const double inertia = estimator_.get_swing_model().get_inertia(now_);
+      const double safe_mw = incident_.net.mean_mw + schedule_.get_safe_surplus_mw(inertia) -
+                             shed_.mw - shed_.shortfall_mw;
+      mw = std::max(mw, std::min({inertia * fall_hz_per_s - sum_unseen_mw(urgent_window_count),
+                                  compute_spare_mw() - shed_.shortfall_mw, safe_mw}));
+    }
+    return mw > estimator_.get_resolution_mw() / 4 ? mw : 0;
+  }
+
+  /// A voltage collapse relieves so much load that frequency does not fall until machines slip.
+  /// An over-shed is better than that blackout.
+  double size_voltage_mw() const {
+    if (!is_shedding() || !is_voltage_collapsing(estimator_, schedule_)) {
+      return 0;
+    }
+    const double dip_pu = 1 - trace_.get_means().get_point(now_).voltage_pu;
+    return collapse_shed_share * dip_pu * estimator_.get_header().load_mw() -
+           sum_unseen_mw(urgent_window_count);
+  }
+
+  /// What returns frequency to the steady band in time, and keeps the governors' swing in it.
+  double size_recovery_mw() const {
+    if (settled_count_ < swing_window_count || incident_.held_mw > 0 ||
+        sum_unseen_mw(swing_window_count) > shed_.shortfall_mw + max_excess_mw) {
+      return 0;
+    }
+    // A fault leaves the governors swinging, and they return by themselves.
+    // Every bus that opens must be low itself.
+    const double spread_hz = std::min(trace_.measure_spread_hz(), schedule_.surplus_hz);
+    const bool is_low = is_frequency_low(trace_, schedule_) &&
+                        -trace_.get_sustained_deviation_hz() >
+                            schedule_.low_fall_hz + std::min(spread_hz, schedule_.surplus_hz / 5);
+    const double lasting_mw = is_low && settled_count_ > governor_swing_count
+                                  ? bound_imbalance_mw(swing_window_count)
+                                  : 0;
+    const bool is_lasting = lasting_mw > estimator_.get_resolution_mw();
+    // Only a loss may be answered before frequency is low, and only until the end of its incident.
+    const std::optional<SampleIndex> onset = find_onset();
+    if (!is_lasting && (!onset || now_ - *onset < recovery_delay_count)) {
+      return 0;
+    }
+    RecoveryGoal goal{
+        .deadline = onset ? *onset + ShedSchedule::incident_count : now_ + governor_swing_count / 2,
+        .max_mw = std::max(onset ? compute_spare_mw() : 0, is_lasting ? lasting_mw : 0),
+        .margin_hz = spread_hz / 2};
+    if (now_ > goal.deadline - schedule_.get_settling_count()) {
+      return 0;
+    }
+    goal.last_shed_index = onset ? goal.deadline - completion_count : 0;
+    goal.horizon = goal.deadline + governor_swing_count;
+    return estimator_.get_swing_model().compute_recovery_mw(trace_.get_means(),
+                                                            now_ - swing_window_count, goal) -
+           sum_unseen_mw(swing_window_count);
+  }
+
+ private:
+  /// What has opened in the newest `window_count` samples, or will open anyway.
+  double sum_unseen_mw(int window_count) const {
+    double mw = shed_.shortfall_mw;
+    for (const LedgerEntry& entry : shed_.entries) {
+      const bool is_recent = entry.opening_index > now_ - window_count - schedule_.jump_count;
+      mw += is_recent || entry.is_moving ? std::max(entry.load_mw, 0.0F) : 0;
+    }
+    return mw;
+  }
+
+  /// A lower bound of the imbalance that no released loss explains.
+  double bound_imbalance_mw(int window_count) const {
+    return certain_share * estimator_.measure_imbalance_mw(window_count) -
+           max_remainder_share * incident_.released_mw - incident_.returned_mw -
+           sum_unseen_mw(window_count) - measure_fault_error_mw();
+  }
+
+  /// The swing that follows a fault misleads the swing equation as it does the balance.
+  double measure_fault_error_mw() const {
+    const std::deque<PowerStep>& steps = estimator_.get_steps();
+    const auto step =
+        std::ranges::find(steps.rbegin(), steps.rend(), PowerStep::Kind::cleared, &PowerStep::kind);
+    return step == steps.rend() || step->is_final ? 0 : fault_error_sigmas * step->size.sigma_mw;
+  }
+
+  /// Of the newest loss, if its incident has not ended.
+  std::optional<SampleIndex> find_onset() const {
+    std::optional<SampleIndex> onset = is_shedding() ? incident_.last_index : shed_.unseen_onset;
+    if (incident_.unreleased.mw > 0) {
+      onset = std::max(onset.value_or(0), incident_.unreleased.index);
+    }
+    return onset > now_ - ShedSchedule::incident_count ? onset : std::nullopt;
+  }
+
+  /// How much more can open within the tolerance.
+  double compute_spare_mw() const {
+    // Any amount up to a loss that has returned is right, and a small one damps the swing.
+    double limit_mw = std::min(incident_.unreleased.mw / 2, 2 * estimator_.get_resolution_mw());
+    if (is_shedding()) {
+      const double optional_mw = std::max(incident_.optional_mw, incident_.earlier_mw);
+      limit_mw += add_tolerance(incident_.released_mw + optional_mw) - incident_.released_mw +
+                  incident_.net.mean_mw - spare_sigmas * incident_.net.sigma_mw - max_excess_mw / 2;
+    }
+    // Frequency has shown more than the balance, so the swing equation sizes the rest too.
+    if (shed_.unseen_onset || (is_shedding() && shed_.mw > add_tolerance(incident_.released_mw))) {
+      const double deficit_mw = shed_.mw + estimator_.measure_imbalance_mw(swing_window_count) -
+                                sum_unseen_mw(swing_window_count) - incident_.returned_mw;
+      limit_mw = std::max(limit_mw, add_tolerance((1 - remainder_error_share) * deficit_mw));
+    }
+    return limit_mw - shed_.mw;
+  }
+
+  bool is_shedding() const { return incident_.phase == IncidentDeficit::Phase::shedding; }
+
+  const DeficitEstimator& estimator_;
+  const FleetTrace& trace_;
+  const IncidentDeficit& incident_;
+  const ShedSoFar& shed_;
+  const ShedSchedule& schedule_;
+  SampleIndex now_;
+  SampleIndex settled_count_;  ///< Since the newest step that matters has left the phasor filter.
+};
 
 }  // namespace
 
@@ -70,6 +239,9 @@ double forecast_margin_hz(const DeficitEstimator& estimator, const IncidentDefic
                           double shed_mw, const SystemOptions& options) {
   const FleetTrace& trace = estimator.get_trace();
   const SampleIndex now = estimator.get_newest_index();
+  if (is_voltage_collapsing(estimator, ShedSchedule(options))) {
+    return -get_safety_margin_hz(options);
+  }
   // The measured fall lags the newest openings, and holds their phase jumps.
   const double max_imbalance_mw = incident.net.mean_mw + incident.held_mw - shed_mw +
                                   max_remainder_share / 2 * incident.released_mw;
@@ -82,81 +254,9 @@ double forecast_margin_hz(const DeficitEstimator& estimator, const IncidentDefic
 
 double size_frequency_need_mw(const DeficitEstimator& estimator, const IncidentDeficit& incident,
                               const ShedSoFar& shed, const ShedSchedule& schedule) {
-  const FleetTrace& trace = estimator.get_trace();
-  const SampleIndex now = estimator.get_newest_index();
-  const SampleIndex settled_count =
-      now - std::max(shed.last_opening_index, find_settled_index(estimator)) - schedule.jump_count;
-  if (settled_count < urgent_window_count) {
-    return 0;
-  }
-  const auto bound_imbalance_mw = [&](int window_count) {
-    return certain_share * estimator.measure_imbalance_mw(window_count) -
-           max_remainder_share * incident.released_mw - incident.returned_mw - shed.shortfall_mw;
-  };
-  const double fall_hz_per_s =
-      trace.get_means().find_fall_hz_per_s(now - urgent_window_count, now).value_or(0);
-  const bool is_shedding = incident.phase == IncidentDeficit::Phase::shedding;
-  double spare_mw = 0;
-  if (is_shedding) {
-    const double optional_mw = std::max(
-        {0.0, incident.optional_mw, estimator.measure_earlier_imbalance_mw(incident.first_index)});
-    spare_mw = add_tolerance(incident.released_mw + optional_mw) - incident.released_mw +
-               incident.net.mean_mw - spare_sigmas * incident.net.sigma_mw - max_excess_mw / 2 -
-               shed.mw;
-  }
-  // The shortfall is measured with the rest, and will open anyway.
-  spare_mw -= shed.shortfall_mw;
-  if (fall_hz_per_s > 0 && is_frequency_urgent(trace, schedule, fall_hz_per_s)) {
-    const double inertial_mw =
-        estimator.get_swing_model().get_inertia(now) * fall_hz_per_s - shed.shortfall_mw;
-    const bool threatens_minimum =
-        schedule.threatens_minimum(trace.get_lowest_deviation_hz(), fall_hz_per_s / 2);
-    if (const double mw = std::max(bound_imbalance_mw(urgent_window_count),
-                                   threatens_minimum ? std::min(spare_mw, inertial_mw) : 0);
-        mw > estimator.get_resolution_mw() / 4) {
-      return mw;
-    }
-  }
-  if (settled_count < swing_window_count || incident.held_mw > 0) {
-    return 0;
-  }
-  // Only a loss may be answered before frequency is low, and only until the end of its incident.
-  std::optional<SampleIndex> onset;
-  if (is_shedding) {
-    onset = incident.last_index;
-  } else if (shed.unseen_onset) {
-    onset = shed.unseen_onset;
-    const double deficit_mw = shed.mw + estimator.measure_imbalance_mw(swing_window_count);
-    spare_mw = add_tolerance((1 - remainder_error_share) * deficit_mw) - shed.mw;
-  }
-  if (incident.unreleased.mw > 0) {
-    // Any amount up to the loss is right, and a small one damps the governors' swing.
-    onset = std::max(onset.value_or(0), incident.unreleased.index);
-    spare_mw += std::min(incident.unreleased.mw / 2, 2 * estimator.get_resolution_mw()) -
-                (is_shedding ? 0 : shed.mw);
-  }
-  if (onset && now - *onset > ShedSchedule::incident_count) {
-    onset.reset();
-  }
-  // A fault leaves the governors swinging, and they return by themselves.
-  const bool is_low = is_frequency_low(trace, schedule) &&
-                      now - find_settled_index(estimator) > governor_swing_count &&
-                      bound_imbalance_mw(swing_window_count) > estimator.get_resolution_mw();
-  if (!is_low && (!onset || now - *onset < recovery_delay_count)) {
-    return 0;
-  }
-  RecoveryGoal goal{
-      .deadline = onset ? *onset + ShedSchedule::incident_count : now + governor_swing_count / 2,
-      .max_mw = std::max(spare_mw + shed.shortfall_mw,
-                         is_low ? bound_imbalance_mw(swing_window_count) : 0),
-      .margin_hz = std::min(trace.measure_spread_hz(), schedule.surplus_hz) / 2};
-  goal.last_shed_index = onset ? goal.deadline - completion_count : 0;
-  goal.horizon = goal.deadline + governor_swing_count;
-  return onset && now > goal.deadline - schedule.get_settling_count()
-             ? 0
-             : estimator.get_swing_model().compute_recovery_mw(trace.get_means(),
-                                                               now - swing_window_count, goal) -
-                   shed.shortfall_mw;
+  const NeedMeasurement need(estimator, incident, shed, schedule);
+  const double mw = std::max(need.size_emergency_mw(), need.size_voltage_mw());
+  return mw > 0 ? mw : need.size_recovery_mw();
 }
 
 }  // namespace zomara

@@ -20,6 +20,15 @@ constexpr double max_return_ratio = 1.2;
 /// Governors have absorbed an older drop of load, so it is no part of a loss's net deficit.
 constexpr int max_offset_count = count_samples(2s);
 
+/// Telemetry moves a slow response into the units' setpoints, so the governors are replayed too.
+double measure_earlier_mw(const DeficitEstimator& estimator, SampleIndex index) {
+  const Trace& means = estimator.get_trace().get_means();
+  const std::vector<float> responses_mw = estimator.get_swing_model().replay_governors(means);
+  const double governor_mw =
+      index < means.get_oldest_index() ? 0 : responses_mw[index - means.get_oldest_index()];
+  return std::max({0.0, governor_mw, estimator.measure_earlier_imbalance_mw(index)});
+}
+
 }  // namespace
 
 bool is_frequency_urgent(const FleetTrace& trace, const ShedSchedule& schedule,
@@ -266,6 +275,11 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
         return step.follows_fault &&
                step.last_index > incident.last_index - ShedSchedule::lasting_loss_count;
       });
+  // The incident outlasts the recorded samples.
+  if (std::exchange(first_index_, incident.first_index) != incident.first_index) {
+    earlier_mw_ = measure_earlier_mw(estimator, incident.first_index - schedule_.jump_count);
+  }
+  incident.earlier_mw = earlier_mw_;
   sum_net_deficit(estimator, sized_count, tally);
   return incident;
 }

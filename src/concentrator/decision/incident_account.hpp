@@ -33,7 +33,8 @@ struct IncidentDeficit {
   double released_mw = 0;         ///< Without that surplus.
   double held_mw = 0;             ///< Losses that wait for their release.
   double optional_mw = 0;         ///< Imbalance that is shed only as far as frequency needs it.
-  double returned_mw = 0;         ///< Load that has dropped and come back.
+  double earlier_mw = 0;   ///< What rotors and governors were supplying before the first loss.
+  double returned_mw = 0;  ///< Load that has dropped and come back.
   UnreleasedLoss unreleased;
   bool is_clear = false;              ///< The newest released loss is the first, and near no fault.
   std::optional<std::uint32_t> unit;  ///< If the newest released loss is a trip.
@@ -73,6 +74,8 @@ class IncidentAccount {
   SystemOptions options_;
   ShedSchedule schedule_;
   UnreleasedLoss unreleased_;
+  SampleIndex first_index_ = 0;  ///< Of the incident before which `earlier_mw_` was measured.
+  double earlier_mw_ = 0;
   std::map<SampleIndex, SampleIndex> release_indexes_;  ///< By the first sample of a step.
 };
 

@@ -66,7 +66,11 @@ std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,
   std::optional<wire::IncidentSummary> summary =
       planner_.plan_round(now, estimator_, ledger, has_feeder_);
   estimator_.set_unread_load(planner_.get_unread_load());
-  return summary;
+  // Only the highest live round is sent, so the ledger must not count a lower one.
+  const bool is_superseded = summary && now < to_grid_time(get_round().expiry_ns()) &&
+                             (summary->round().rank() < get_round().rank() ||
+                              summary->round().order_id() != get_round().order_id());
+  return is_superseded ? std::nullopt : summary;
 }
 
 bool IslandMonitor::adopt_round(GridTime now, const wire::IncidentSummary& summary,

@@ -10,7 +10,6 @@ CutProgress sum_progress(std::span<const LedgerEntry> entries, std::optional<dou
         entry.state == FeederState::open || entry.state == FeederState::opening;
     progress.expected_mw += is_expected ? entry.load_mw : 0;
     progress.possible_mw += is_expected ? entry.load_mw : load_mw;
-    progress.moving_mw += is_reserved || entry.state == FeederState::open ? 0 : load_mw;
     progress.reserved_mw += is_reserved ? load_mw : 0;
   });
   return progress;

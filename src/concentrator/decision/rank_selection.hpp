@@ -24,7 +24,6 @@ struct CutRequest {
 struct CutProgress {
   double expected_mw = 0;  ///< Open, or expected to open.
   double possible_mw = 0;  ///< That, and what else may open.
-  double moving_mw = 0;    ///< Commanded or in a round, and not read open yet.
   double reserved_mw = 0;  ///< The part of `possible_mw` that is silent.
 };
 

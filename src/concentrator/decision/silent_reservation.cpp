@@ -37,8 +37,10 @@ SilentReservation reserve_silent_load(const DeficitEstimator& estimator,
                                       std::span<const LedgerEntry> entries,
                                       const ShedSchedule& schedule) {
   const double standalone_mw = schedule.get_standalone_mw(estimator.get_header().load_mw());
+  // A relay opens for a small loss only if it oversizes it, and then keeps no prompt schedule.
   const double reach_mw =
-      incident.released_mw < standalone_mw / 2 ? 0 : Contract::reach_share * incident.released_mw;
+      Contract::reach_share *
+      std::max(incident.released_mw, ShedSchedule::undersized_share * standalone_mw);
   const SilentBlock block = describe_block(entries, reach_mw);
   const double opened_mw = incident.read_net.mean_mw - incident.net.mean_mw;
   const bool is_running = block.is_running || opened_mw > opened_sigmas * incident.net.sigma_mw;
@@ -47,13 +49,17 @@ SilentReservation reserve_silent_load(const DeficitEstimator& estimator,
   int deadline_count = incident.is_clear ? Contract::clear_count : Contract::held_count;
   if (is_large && is_running) {
     deadline_count = Contract::first_check_count;
-  } else if (is_large && incident.is_clear && block.unread_mw < block.reserved_mw / 2) {
+  } else if (is_large && incident.is_clear && incident.released_mw > standalone_mw &&
+             block.unread_mw < block.reserved_mw / 2) {
     // Relays on different buses decide independently, and those of one substation do not.
     deadline_count = Contract::prompt_count;
   }
   const bool has_expired = estimator.get_newest_index() - incident.last_index >
                            deadline_count + schedule.get_settling_count();
-  return {has_expired ? std::nullopt : std::optional(reach_mw), is_large && is_running};
+  // Beside a fleet that can shed so little, a relay may open within the whole loss.
+  const double whole_mw = is_large ? incident.released_mw : 0;
+  return {has_expired ? std::nullopt : std::optional(std::max(reach_mw, whole_mw)),
+          is_large && is_running};
 }
 
 }  // namespace zomara

@@ -232,8 +232,7 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
                 [&](const auto& entry) { return entry.first < first - baseline_count; });
   for (const auto& [index, mw] : unread_drifts_mw_) {
     if (index >= first && index <= newest) {
-      double& drift_mw = equations[index - first].drift_mw;
-      drift_mw = std::hypot(drift_mw, mw);
+      equations[index - first].unread_drift_mw = mw;
     }
   }
   std::vector<LevelJump> jumps;

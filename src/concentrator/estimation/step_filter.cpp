@@ -63,7 +63,8 @@ LevelFit run_filter(std::span<const BalanceEquation> equations, std::span<const 
   for (int index = 0; index < std::ssize(equations); ++index) {
     const BalanceEquation& equation = equations[index];
     apply_jumps(index);
-    add_change(equation.drift_mw,
+    add_change(equation.drift_mw, false);
+    add_change(equation.unread_drift_mw,
                count > measured_state_count && jumps[count - measured_state_count - 1].is_gradual);
     means[error_state] *= error_retention;
     covariance.row(error_state) *= error_retention;

@@ -18,10 +18,11 @@ struct BalanceEquation {
   bool is_valid = false;
   double surplus_mw = 0;  ///< Units, less feeders, less nameplate line losses.
   Eigen::Matrix<double, term_count, 1> terms_mw = decltype(terms_mw)::Zero();
-  double noise_mw = 0;        ///< The standard deviation of an error of this sample alone.
-  double model_error_mw = 0;  ///< That of an error that lasts for part of a swing.
-  double drift_mw = 0;        ///< That of the level's change since the previous sample.
-  double modelled_share = 0;  ///< Of the inertia. It scales an oscillation.
+  double noise_mw = 0;         ///< The standard deviation of an error of this sample alone.
+  double model_error_mw = 0;   ///< That of an error that lasts for part of a swing.
+  double drift_mw = 0;         ///< That of the level's change since the previous sample.
+  double unread_drift_mw = 0;  ///< That of a further change, by openings that nobody measures.
+  double modelled_share = 0;   ///< Of the inertia. It scales an oscillation.
 };
 
 /// A sinusoid whose phasor changes at a rate that is a random walk.
@@ -35,7 +36,7 @@ struct Oscillation {
 struct LevelJump {
   int index = 0;
   double sigma_mw = 0;
-  bool is_gradual = false;  ///< It includes the level's drift until the next jump.
+  bool is_gradual = false;  ///< It includes the unread drift until the next jump.
 };
 
 struct LevelFit {

@@ -257,6 +257,7 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
   entry.is_recent_opening = is_outside_rounds && now - action_time < report_timeout_;
   if (record.opening_index) {
     entry.state = FeederState::open;
+    entry.opening_index = record.opening_index;
     entry.is_moving = substation.read_time - loaded_time < report_timeout_ / 2;
     entry.has_acted_alone = record.has_opened_alone;
     return entry;

@@ -29,8 +29,9 @@ struct LedgerEntry {
   float load_mw = 0;
   /// How far its load may have moved, either way, since its relay last reported it.
   float change_mw = 0;
-  float error_mw = 0;         ///< How much more it may carry, until the balance has shown that.
-  bool is_unread = false;     ///< No relay that is heard reads its breaker.
+  float error_mw = 0;  ///< How much more it may carry, until the balance has shown that.
+  std::optional<SampleIndex> opening_index;  ///< While it is open.
+  bool is_unread = false;                    ///< No relay that is heard reads its breaker.
   bool was_in_round = false;  ///< A round has counted it since its breaker was last read.
   bool is_overdue = false;    ///< It should have answered a round by now, so no other may cover it.
   bool is_reporting = false;  ///< Its own relay is heard.

@@ -144,15 +144,15 @@ double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first,
 
 double SwingModel::predict_minimum_hz(std::vector<Governor> governors, SampleIndex now,
                                       double deviation_hz, double imbalance_mw,
-                                      const RecoveryGoal& goal, double shed_mw,
-                                      SampleIndex shed_index) const {
+                                      const RecoveryGoal& goal, double later_mw,
+                                      SampleIndex later_index) const {
   const double inertia = get_inertia(now);
   double minimum_hz = std::numeric_limits<double>::max();
   for (SampleIndex index = now; index < std::max(goal.deadline + step_count, goal.horizon);
        index += step_count) {
     deviation_hz += step_s / inertia *
                     (advance_governors(governors, index, deviation_hz) - imbalance_mw +
-                     (index < shed_index ? 0 : shed_mw) - get_damping_mw_per_hz() * deviation_hz);
+                     (index < later_index ? 0 : later_mw) - get_damping_mw_per_hz() * deviation_hz);
     minimum_hz = index < goal.deadline ? minimum_hz : std::min(minimum_hz, deviation_hz);
   }
   return minimum_hz;
@@ -175,26 +175,41 @@ double SwingModel::compute_recovery_mw(const Trace& trace, SampleIndex first,
   // The rest of the band allows for the error of the forecast.
   const double goal_hz = 0.85 * (options_.steady_minimum_hz - options_.nominal_hz) + goal.margin_hz;
   const double max_mw = std::max(0.0, goal.max_mw.value_or(imbalance_mw));
-  const auto predict_hz = [&](double shed_mw, SampleIndex index) {
-    return predict_minimum_hz(governors, now, deviation_hz, imbalance_mw, goal, shed_mw, index);
+  // `shed_mw` opens now, and the rest of `max_mw` at `later_index`.
+  const auto predict_hz = [&](double shed_mw, SampleIndex later_index) {
+    return predict_minimum_hz(governors, now, deviation_hz, imbalance_mw - shed_mw, goal,
+                              max_mw - shed_mw, later_index);
   };
-  if (max_mw == 0 || predict_hz(0, now) > goal_hz) {
+  constexpr SampleIndex never = std::numeric_limits<SampleIndex>::max();
+  if (max_mw == 0 || predict_hz(0, never) > goal_hz) {
     return 0;
   }
-  const double best_hz = predict_hz(max_mw, now);
+  SampleIndex later_index = never;
+  double best_hz = predict_hz(max_mw, never);
   for (SampleIndex index = goal.last_shed_index; index >= now + 2 * step_count;
        index -= 4 * step_count) {
-    if (predict_hz(max_mw, index) > best_hz) {
-      return 0;
+    if (const double minimum_hz = predict_hz(0, index); minimum_hz > best_hz) {
+      best_hz = minimum_hz;
+      later_index = index;
     }
   }
   constexpr int level_count = 16;
-  for (int level = 1; level < level_count; ++level) {
-    if (const double shed_mw = max_mw * level / level_count; predict_hz(shed_mw, now) > goal_hz) {
-      return shed_mw;
+  double best_mw = 0;
+  best_hz = predict_hz(0, later_index);
+  for (int level = 1; level <= level_count && best_hz <= goal_hz; ++level) {
+    const double shed_mw = max_mw * level / level_count;
+    if (const double minimum_hz = predict_hz(shed_mw, later_index); minimum_hz > best_hz) {
+      best_hz = minimum_hz;
+      best_mw = shed_mw;
     }
   }
-  return max_mw;
+  // If the swing leaves the band in any case, frequency must at least return in time.
+  if (best_hz <= goal_hz && goal.horizon > goal.deadline) {
+    RecoveryGoal first_goal = goal;
+    first_goal.horizon = goal.deadline;
+    return std::max(best_mw, compute_recovery_mw(trace, first, first_goal));
+  }
+  return best_mw;
 }
 
 RecoveryGoal make_incident_goal(SampleIndex onset, SampleIndex now, double max_mw) {

@@ -52,6 +52,7 @@ class SwingModel {
                             bool is_inertia_known = false) const;
 
   /// The least load to shed now so that frequency meets `goal`, from the imbalance after `first`.
+  /// If no amount does, it is the one that comes nearest, with the rest shed at its best time.
   double compute_recovery_mw(const Trace& trace, SampleIndex first, const RecoveryGoal& goal) const;
 
  private:
@@ -73,8 +74,8 @@ class SwingModel {
   static std::vector<float> replay_trace(std::vector<Governor>& governors, const Trace& trace);
   double get_damping_mw_per_hz() const { return load_mw_ / options_.nominal_hz; }
   double predict_minimum_hz(std::vector<Governor> governors, SampleIndex now, double deviation_hz,
-                            double imbalance_mw, const RecoveryGoal& goal, double shed_mw,
-                            SampleIndex shed_index) const;
+                            double imbalance_mw, const RecoveryGoal& goal, double later_mw,
+                            SampleIndex later_index) const;
 
   SystemOptions options_;
   double load_mw_;
