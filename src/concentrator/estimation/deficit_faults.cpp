@@ -134,12 +134,22 @@ bool DeficitEstimator::detect_sag(PowerStep& step, const BusResiduals& residuals
 /// clearing, and has been removed.
 bool DeficitEstimator::merge_reversed_steps() {
   const PowerStep& newest = steps_.back();
-  if (newest.kind == Kind::cleared ||
-      compute_phasor_changes(recorder_.get_history(), newest.before_index, newest.last_index + 1)
-              .real()
-              .sum() < 0) {
+  const BalanceHistory& history = recorder_.get_history();
+  const auto measure_rise_pu = [&](const PowerStep& step) {
+    return compute_phasor_changes(history, step.before_index, step.last_index + 1).real().mean();
+  };
+  if (newest.kind == Kind::cleared || measure_rise_pu(newest) < 0) {
     return false;
   }
+  // A loss that came with the fault stays, but the voltage returns. Openings raise it too.
+  const bool has_opened =
+      find_by_index(history, newest.before_index)->tabled_mw - history.back().tabled_mw >
+      get_resolution_mw();
+  const auto is_dip_reversed = [&](const PowerStep& step) {
+    const double dip_pu = -measure_rise_pu(step);
+    return !has_opened && dip_pu > min_dip_pu &&
+           measure_rise_pu(newest) > min_reversed_share * dip_pu;
+  };
   const auto onset = std::find_if(steps_.begin(), steps_.end() - 1, [&](const PowerStep& step) {
     double mw = step.size.mean_mw;
     for (const TrippedUnit& trip : trips_) {
@@ -148,7 +158,7 @@ bool DeficitEstimator::merge_reversed_steps() {
     return newest.first_index - step.first_index <= ShedSchedule::max_fault_count &&
            (step.kind == Kind::located || step.kind == Kind::unlocated) && !step.has_certain_trip &&
            mw > min_upsetting_load_share * swing_model_->get_load_mw() &&
-           -newest.size.mean_mw > min_reversed_share * mw;
+           (-newest.size.mean_mw > min_reversed_share * mw || is_dip_reversed(step));
   });
   if (onset == steps_.end() - 1) {
     return false;

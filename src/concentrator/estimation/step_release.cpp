@@ -6,6 +6,9 @@ namespace {
 /// Two switchings of load add up to this multiple of the resolution.
 constexpr double double_switching_ratio = 4.0 / 3;
 
+/// The errors after a fault swing for a second, in which they reach 3 standard deviations often.
+constexpr double min_swing_sigmas = 5;
+
 }  // namespace
 
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
@@ -33,7 +36,9 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
            (step.may_be_trip || (is_large && !step.follows_fault && has_fallen &&
                                  (total.is_urgent || (is_located && total.is_low))));
   }
-  if (total.is_urgent) {
+  // The swings after a fault can pass for a step, and frequency may be low for another loss.
+  if (total.is_urgent &&
+      (!step.follows_fault || is_located || held.mw > min_swing_sigmas * step.size.sigma_mw)) {
     return true;
   }
   // A switched line changes the losses, and an oscillation moves only the playback.
