@@ -33,6 +33,12 @@ constexpr double slip_noise_hz = 0.002;
 /// rest of that misfit is the error of the lines' reactances.
 constexpr double replay_error_share = 0.1;
 
+/// A short circuit drives the machines far from the point at which their data are right.
+constexpr double short_circuit_error_share = 0.3;
+
+/// A gap leaves each model wrong by this share of its swing, which is out of phase.
+constexpr double gap_swing_error_share = 0.7;
+
 Eigen::VectorXd to_vector(const std::vector<float>& values) {
   return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
 }
@@ -97,7 +103,8 @@ void BalanceRecorder::estimate_rigid_response(BalanceSample& sample) {
   const double load_mw = sample.loads_mw.sum();
   const double load_change_mw = history_.empty() ? 0 : load_mw - history_.back().loads_mw.sum();
   load_change_share_ =
-      std::max(std::abs(load_change_mw) / load_mw, load_change_retention * load_change_share_);
+      std::max((std::abs(load_change_mw) - bus_noise_share * sample.loads_mw.norm()) / load_mw,
+               load_change_retention * load_change_share_);
   for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
     const Unit& data = grid_->units[unit];
     UnitValues& values = sample.units[unit];
@@ -204,6 +211,26 @@ double BalanceRecorder::measure_misfit(SampleIndex before_index) const {
   return std::exp(sum / total_mva);
 }
 
+/// A loss in the gap has changed the buses' RoCoF, while the models have missed its jump of phase.
+void BalanceRecorder::revise_gap(SampleIndex before_index, int count) {
+  if (history_.end()[-count - 1].index + count < history_.back().index) {
+    return;
+  }
+  double mismatch_mw = 0;
+  double total_mva = 1e-9;
+  for (std::size_t unit = 0; unit < grid_->units.size(); ++unit) {
+    if (units_.is_online(unit, history_.back().index)) {
+      total_mva += grid_->units[unit].rating_mva;
+      for (auto sample = history_.end() - count; sample != history_.end(); ++sample) {
+        mismatch_mw +=
+            (sample->units[unit].rigid_mw - sample->units[unit].model.inertial_mw) / count;
+      }
+    }
+  }
+  units_.revise_errors(history_, before_index, *grid_, gap_swing_error_share,
+                       std::abs(mismatch_mw) / total_mva);
+}
+
 void BalanceRecorder::replay_fault(SampleIndex before_index, SampleIndex clearing_index) {
   const int jump_count = ShedSchedule(options_).jump_count;
   std::vector<BusFrame> frames;
@@ -231,12 +258,17 @@ void BalanceRecorder::replay_fault(SampleIndex before_index, SampleIndex clearin
        remove_sag(frames, before_index + 1, clearing_index, jump_count)) {
     best = std::ranges::min(best, test_frames(std::move(candidate)), {}, &Explanation::slip);
   }
-  best = std::ranges::min(best, test_frames(std::move(frames)), {}, &Explanation::misfit);
+  Explanation physical = test_frames(std::move(frames));
+  const bool is_physical = physical.misfit < best.misfit;
+  if (is_physical) {
+    best = std::move(physical);
+  }
   if (best.frames.empty()) {
     return;
   }
   replay_machines(best.frames);
-  units_.revise_errors(history_, before_index, *grid_, replay_error_share,
+  units_.revise_errors(history_, before_index, *grid_,
+                       is_physical ? short_circuit_error_share : replay_error_share,
                        replay_error_share * (best.misfit - flow_noise_share));
 }
 

@@ -24,6 +24,10 @@ class BalanceRecorder {
   /// flows at the newest sample.
   void replay_fault(SampleIndex before_index, SampleIndex clearing_index);
 
+  /// Samples after `before_index` were missing. Measures what error that has left in the playback,
+  /// from the newest `count` samples.
+  void revise_gap(SampleIndex before_index, int count);
+
   void reject_meter(std::size_t unit, SampleIndex index) {
     units_.reject_meter(unit, index, history_);
   }

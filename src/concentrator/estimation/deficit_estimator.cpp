@@ -17,6 +17,9 @@ constexpr double min_unread_drift_share = 0.02;
 /// Voltage relief and governors hide at most the rest of the fall that a loss causes.
 constexpr double min_fall_share = 0.25;
 
+/// The median slope of this many samples outlasts a jump of phase.
+constexpr int fall_count = count_samples(240ms);
+
 /// The unmetered generation is at most this many standard deviations above its estimate.
 constexpr double supply_sigmas = 3;
 
@@ -153,6 +156,13 @@ bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw)
          min_fall_share * mw * elapsed_s;
 }
 
+bool DeficitEstimator::is_frequency_falling(double mw) const {
+  const SampleIndex now = get_newest_index();
+  return swing_model_->get_inertia(now) *
+             get_trace().get_means().find_fall_hz_per_s(now - fall_count, now).value_or(0) >
+         min_fall_share * mw;
+}
+
 void DeficitEstimator::set_unread_load(const UnreadLoad& load) {
   if (load.drift_mw < min_unread_drift_share * get_resolution_mw()) {
     may_open_unread_ = false;
@@ -252,6 +262,11 @@ void DeficitEstimator::add_frame(GridFrame frame) {
       begin_step(Kind::gap, newest - missing_count);
     }
     steps_.back().last_index = newest + schedule_.jump_count - 1;
+    gap_end_index_ = newest;
+  }
+  if (!steps_.empty() && steps_.back().kind == Kind::gap &&
+      newest == gap_end_index_ + schedule_.jump_count - 1) {
+    recorder_.revise_gap(steps_.back().before_index, schedule_.jump_count - 1);
   }
   replay_fault();
   fit_steps();
@@ -261,6 +276,9 @@ void DeficitEstimator::add_frame(GridFrame frame) {
         *onset - clearing_index_ <= 2 * schedule_.jump_count) {
       steps_.back().last_index = *onset + schedule_.jump_count - 2;
       replay_fault();
+    } else if (!steps_.empty() && steps_.back().kind == Kind::gap &&
+               *onset - steps_.back().last_index <= 2) {
+      steps_.back().last_index = *onset + schedule_.jump_count - 2;
     } else if (!extend_trip_step(*onset)) {
       begin_step(Kind::unlocated, *onset);
     }
@@ -270,8 +288,8 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   if (!steps_.empty()) {
     PowerStep& step = steps_.back();
     const SampleIndex age = newest - step.last_index;
-    if (age > 0 && age <= location_count && !step.has_certain_trip && step.kind != Kind::gap &&
-        step.kind != Kind::split && step.kind != Kind::unread) {
+    if (age > 0 && age <= location_count && !step.has_certain_trip && step.kind != Kind::split &&
+        step.kind != Kind::unread) {
       classify_step(step);
       fit_steps();
     }

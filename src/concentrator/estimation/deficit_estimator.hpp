@@ -54,6 +54,9 @@ class DeficitEstimator {
   /// Whether frequency has fallen as a loss of `mw` after sample `before_index` makes it.
   bool has_frequency_fallen(SampleIndex before_index, double mw) const;
 
+  /// Whether it still falls as such a loss makes it.
+  bool is_frequency_falling(double mw) const;
+
   bool is_in_fault() const {
     return !steps_.empty() && steps_.back().kind == PowerStep::Kind::fault;
   }
@@ -148,6 +151,7 @@ class DeficitEstimator {
   std::deque<TrippedUnit> trips_;
   std::deque<Reread> rereads_;
   std::vector<TripClaim> claims_;
+  SampleIndex gap_end_index_ = 0;   ///< The first sample after the newest gap.
   SampleIndex clearing_index_ = 0;  ///< When the newest fault's clearing was noticed.
   bool may_open_unread_ = false;
 };

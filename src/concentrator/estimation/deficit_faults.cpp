@@ -42,6 +42,12 @@ constexpr double max_network_misfit = 1.9;
 /// moves no power, and by none of it after a loss.
 constexpr double max_slip_share = 0.5;
 
+/// Exciters and swings raise a voltage by less than this in two samples.
+constexpr double min_clearing_rise_pu = 2 * min_dip_pu;
+
+/// Stalled motors and tripped units leave a smaller dip after a clearing.
+constexpr double max_recovery_dip_pu = 0.7;
+
 /// A sag shows within this many samples after its jump. A later one is another step.
 constexpr int max_sag_age = 3;
 
@@ -65,7 +71,17 @@ bool DeficitEstimator::is_fault(const PowerStep& step, const BusResiduals& resid
     }
   }
   const double load_mw = swing_model_->get_load_mw();
-  const double drawn_mvar = residuals.drawn_mva.imag().maxCoeff();
+  // An error of one bus's voltage moves Mvar only between it and its neighbours.
+  Eigen::VectorXd absorbed_mvar = residuals.drawn_mva.imag();
+  for (const LineNetwork::Branch& branch : recorder_.get_context().network.get_branches()) {
+    const auto from = static_cast<Eigen::Index>(residuals.zones[branch.from_bus]);
+    const auto to = static_cast<Eigen::Index>(residuals.zones[branch.to_bus]);
+    if (from != to) {
+      absorbed_mvar[from] += std::min(0.0, residuals.drawn_mva[to].imag());
+      absorbed_mvar[to] += std::min(0.0, residuals.drawn_mva[from].imag());
+    }
+  }
+  const double drawn_mvar = absorbed_mvar.maxCoeff();
   const bool absorbs_mvar =
       drawn_mvar > max_step_mvar_share * moved_mw + max_load_mvar_share * load_mw + unknown_mvar;
   // On a small grid, a fault lowers every voltage alike. So do trips that leave few machines.
@@ -100,11 +116,13 @@ bool DeficitEstimator::detect_sag(PowerStep& step, const BusResiduals& residuals
       -compute_phasor_changes(history, step.before_index, newest).real().minCoeff();
   if (step.kind == Kind::cleared) {
     // Openings, or the end of another sag, have raised the voltage.
-    const bool continues = misfit > max_network_misfit &&
-                           newest - step.first_index < ShedSchedule::lasting_loss_count &&
-                           (dip_pu > 1 - options_.undervoltage_pu ||
-                            (opened_mw > get_resolution_mw() &&
-                             newest - step.first_index < ShedSchedule::max_fault_count));
+    const SampleIndex duration = newest - step.first_index;
+    const bool is_distorted =
+        misfit > max_network_misfit &&
+        (dip_pu > 1 - options_.undervoltage_pu ||
+         (opened_mw > get_resolution_mw() && duration < ShedSchedule::max_fault_count));
+    const bool continues = duration < ShedSchedule::lasting_loss_count &&
+                           (is_distorted || dip_pu > max_recovery_dip_pu);
     if (continues) {
       step.kind = Kind::fault;
       step.last_index = newest;
@@ -189,7 +207,7 @@ void DeficitEstimator::begin_fault() {
       steps_.pop_back();
     }
   }
-  steps_.back().has_certain_trip = false;
+  steps_.back().has_certain_trip = steps_.back().is_gradual = false;
   steps_.back().kind = Kind::fault;
   steps_.back().follows_fault = true;
   steps_.back().last_index = get_newest_index();
@@ -210,8 +228,17 @@ void DeficitEstimator::track_fault(PowerStep& step) {
                            changes.real().sum() > 0 &&
                            measure_network_misfit(recorder_.get_context(), newest - 2, newest,
                                                   newest) > max_network_misfit;
+  // Units that trip at the clearing withhold most of the rise, but no fault changes so abruptly.
+  Eigen::Index bus = 0;
+  dips_pu.maxCoeff(&bus);
+  const double earlier_rise_pu =
+      std::max(0.0, compute_phasor_changes(history, newest - 4, newest - 2)[bus].real());
+  const bool has_jumped =
+      changes[bus].real() - earlier_rise_pu > min_clearing_rise_pu &&
+      history.back().tabled_mw > history.end()[-3].tabled_mw - get_resolution_mw();
   step.last_index = newest;
-  if ((changes.real().maxCoeff() > min_dip_pu / 2 && (has_recovered || is_reversed)) ||
+  if ((changes.real().maxCoeff() > min_dip_pu / 2 &&
+       (has_recovered || is_reversed || has_jumped)) ||
       newest - step.first_index > ShedSchedule::max_fault_count) {
     step.kind = Kind::cleared;
     step.last_index = newest + schedule_.jump_count - 2;

@@ -102,6 +102,14 @@ std::optional<SampleIndex> DeficitEstimator::detect_step() const {
 }
 
 void DeficitEstimator::classify_step(PowerStep& step) {
+  if (step.kind == Kind::gap) {
+    // Its bus serves only to compute the line losses.
+    if (step.size.mean_mw > get_resolution_mw()) {
+      step.likely_bus =
+          locate_by_voltages(recorder_.get_context(), step.before_index, step.size.mean_mw);
+    }
+    return;
+  }
   const auto read_residuals = [&] {
     return compute_residuals(recorder_.get_context(), step.before_index, step.last_index + 1,
                              get_newest_index());
@@ -189,7 +197,8 @@ bool DeficitEstimator::is_gradual(const PowerStep& step) const {
     const double difference_mw = sum_inertial_mw(index) - 3 * sum_inertial_mw(index - stride) +
                                  3 * sum_inertial_mw(index - 2 * stride) -
                                  sum_inertial_mw(index - 3 * stride);
-    if (!(std::abs(difference_mw) < min_pickup_share * std::abs(step.size.mean_mw))) {
+    if (!(std::abs(difference_mw) <
+          min_pickup_share * (std::abs(step.size.mean_mw) - 2 * step.size.sigma_mw))) {
       return false;
     }
   }

@@ -28,6 +28,15 @@ constexpr double min_sag_zone_share = 0.2;
 /// The errors of R/X make each kind of flow leave this share of itself as the other.
 constexpr double coupling_error_share = 0.03;
 
+/// So many buses with the most unexplained Mvar are tried as the place of a lost source.
+constexpr int voltage_candidate_count = 5;
+
+/// The right place leaves about this share of the source's MW as Mvar at each bus.
+constexpr double voltage_error_share = 0.03;
+
+/// The logarithm of the odds against a place that is found by chance.
+constexpr double location_log_odds = 2;
+
 /// The squared residual of a zone that has no modelled unit, and the variances of its two errors.
 /// Each has the MW and then the Mvar.
 struct ZoneError {
@@ -123,6 +132,48 @@ std::optional<double> measure_network_misfit(const BalanceContext& context, Samp
   const double earlier_misfit =
       compute_misfit(list_zone_errors(context, 2 * before - last, before, before), 1).value_or(0);
   return compute_misfit(errors, std::max(1.0, earlier_misfit)).value_or(0);
+}
+
+std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, SampleIndex before,
+                                              double mw) {
+  const auto compute_drawn_mvar = [&](const BalanceSample& sample, Eigen::Index bus,
+                                      double source_mw) -> Eigen::VectorXd {
+    Eigen::VectorXcd injections_mva = sum_injections_mva(context, sample);
+    injections_mva[bus] += source_mw;
+    const Eigen::VectorXd angles_rad =
+        context.network.solve_angles_rad(injections_mva.real(), sample.loads_mw);
+    return (injections_mva - context.network.compute_exports_mva(angles_rad, sample.voltages_pu))
+        .imag();
+  };
+  const BalanceSample& start = *find_by_index(context.history, before);
+  const BalanceSample& end = context.history.back();
+  Eigen::VectorXd weights = Eigen::VectorXd::Ones(end.voltages_pu.size());
+  for (std::size_t unit = 0; unit < end.units.size(); ++unit) {
+    if (context.units.get_output(end, unit).source > UnitOutput::Source::meter) {
+      weights[to_index(context.grid.units[unit].bus)] = 0;
+    }
+  }
+  const Eigen::VectorXd end_mvar = compute_drawn_mvar(end, 0, 0);
+  const auto compute_changes_mvar = [&](Eigen::Index bus, double source_mw) -> Eigen::VectorXd {
+    return (end_mvar - compute_drawn_mvar(start, bus, source_mw)).cwiseProduct(weights);
+  };
+  Eigen::VectorXd unexplained_mvar = compute_changes_mvar(0, 0);
+  // A Cauchy distribution, because a tap changer leaves far more at a few buses.
+  const auto compute_cost = [mw](const Eigen::VectorXd& mvar) {
+    return (mvar / (voltage_error_share * mw)).array().square().log1p().sum();
+  };
+  double best_cost = compute_cost(unexplained_mvar) - location_log_odds;
+  std::optional<std::size_t> best_bus;
+  for (int count = 0; count < voltage_candidate_count; ++count) {
+    Eigen::Index bus = 0;
+    unexplained_mvar.maxCoeff(&bus);
+    unexplained_mvar[bus] = std::numeric_limits<double>::lowest();
+    if (const double cost = compute_cost(compute_changes_mvar(bus, mw)); cost < best_cost) {
+      best_cost = cost;
+      best_bus = bus;
+    }
+  }
+  return best_bus;
 }
 
 double measure_slip_hz(const BalanceContext& context, SampleIndex before) {

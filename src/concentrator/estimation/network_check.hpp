@@ -19,6 +19,12 @@ Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleInd
 std::optional<double> measure_network_misfit(const BalanceContext& context, SampleIndex before,
                                              SampleIndex first, SampleIndex last);
 
+/// Missing samples lose the angles, but the lines' resistance shows a step of `mw` in the voltages
+/// too. Returns the bus whose lost source best explains their change from sample `before` to the
+/// newest, if it explains much of it.
+std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, SampleIndex before,
+                                              double mw);
+
 /// How much the speed of the modelled rotors has risen over the frequency of their buses since
 /// sample `before`, as a mean that is weighted by inertia.
 double measure_slip_hz(const BalanceContext& context, SampleIndex before);

@@ -6,8 +6,9 @@ namespace {
 /// Two switchings of load add up to this multiple of the resolution.
 constexpr double double_switching_ratio = 4.0 / 3;
 
-/// The errors after a fault swing for a second, in which they reach 3 standard deviations often.
-constexpr double min_swing_sigmas = 5;
+/// The playback's errors after a fault or a gap are not normal, so a step with no place needs five
+/// standard errors.
+constexpr double max_error_share = 0.2;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
       held.mw > double_switching_ratio * estimator.get_resolution_mw();
   const bool has_fallen = estimator.has_frequency_fallen(step.before_index, held.mw);
   const bool is_located = !step.zone.empty() && !held.is_remainder;
+  const bool is_sized = step.size.sigma_mw < max_error_share * held.mw;
   const bool outlasts_fault = age > ShedSchedule::max_fault_count;
   const bool outlasts_return = age >= ShedSchedule::lasting_loss_count;
 
@@ -32,16 +34,21 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   }
   // More than the unmetered sources gave is a resistive fault, load, or a trip that was missed.
   if (held.mw > step.supply_mw + step.size.sigma_mw) {
-    return outlasts_fault && exceeds_switching &&
-           (step.may_be_trip || (is_large && !step.follows_fault && has_fallen &&
-                                 (total.is_urgent || (is_located && total.is_low))));
+    const bool is_plain = !step.follows_fault && step.kind != PowerStep::Kind::gap;
+    return outlasts_fault && exceeds_switching && has_fallen && !estimator.is_in_fault() &&
+           (step.may_be_trip ||
+            (is_large && is_plain && (total.is_urgent || (is_located && total.is_low))));
   }
-  // The swings after a fault can pass for a step, and frequency may be low for another loss.
-  if (total.is_urgent &&
-      (!step.follows_fault || is_located || held.mw > min_swing_sigmas * step.size.sigma_mw)) {
+  // Frequency stays low after a shed, while a fault's errors can still pass for a further loss.
+  if (total.is_urgent && (is_located || !step.follows_fault ||
+                          (is_sized && estimator.is_frequency_falling(held.mw)))) {
     return true;
   }
-  // A switched line changes the losses, and an oscillation moves only the playback.
+  // A switched line changes the losses, which is shed only as far as frequency needs it.
+  if (step.has_switched_line && !is_large) {
+    return false;
+  }
+  // An oscillation moves the playback, but keeps frequency in the steady band.
   if (step.has_switched_line || step.is_gradual) {
     return outlasts_fault && (outlasts_return || !step.follows_fault) && has_fallen && total.is_low;
   }
@@ -51,13 +58,14 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
                             : is_located && is_large && !step.may_return);
   }
   if (step.kind == PowerStep::Kind::gap) {
-    return exceeds_switching && has_fallen && step.size.sigma_mw < held.mw / 5;
+    return exceeds_switching && has_fallen && is_sized;
   }
   if (step.has_pickup && is_large &&
       (is_located || (age >= schedule.confirmation_count && !step.may_return))) {
     return true;
   }
-  return outlasts_fault && ((is_located && step.has_pickup && exceeds_switching) ||
+  return outlasts_fault && ((is_located && step.has_pickup && exceeds_switching &&
+                             (has_fallen || total.is_shedding)) ||
                             (has_fallen && (total.mw > prompt_mw || total.is_low ||
                                             (outlasts_return && exceeds_two_switchings))));
 }

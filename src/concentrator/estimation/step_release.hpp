@@ -14,8 +14,9 @@ struct HeldStep {
 /// What frequency says about the held steps together.
 struct HeldTotal {
   double mw = 0;
-  bool is_low = false;     ///< Frequency is at the edge of the steady band.
-  bool is_urgent = false;  ///< It cannot wait for generation to return.
+  bool is_low = false;       ///< Frequency is at the edge of the steady band.
+  bool is_shedding = false;  ///< An earlier loss is being shed, and its cut moves frequency too.
+  bool is_urgent = false;    ///< It cannot wait for generation to return.
 };
 
 /// Whether `held` may be shed now: no fault, switching or oscillation explains it, and it is not

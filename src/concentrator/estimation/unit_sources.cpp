@@ -27,6 +27,9 @@ constexpr float swing_retention = 1 - 1.0F / count_samples(500ms);
 constexpr float gap_error_share = 0.15F;
 constexpr float fault_error_share = 0.7F;
 
+/// The neighbours of a bus whose voltage is too low to read are under this.
+constexpr double max_collapsed_voltage_pu = 0.7;
+
 /// The setpoint follows a quiet meter within a few samples, and telemetry within seconds.
 constexpr float meter_gain = 0.25F;
 constexpr float offset_retention = 1 - 1.0F / count_samples(4s);
@@ -174,16 +177,24 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
 void UnitSources::revise_errors(BalanceHistory& history, SampleIndex index, const Grid& grid,
                                 double swing_share, double rating_share) {
   ++revision_;
-  for (auto sample = std::ranges::upper_bound(history, index, {}, &BalanceSample::index);
-       sample != history.end(); ++sample) {
-    for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+  const auto first = std::ranges::upper_bound(history, index, {}, &BalanceSample::index);
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    // The angle of a bus whose voltage has collapsed is lost.
+    const bool is_unknown =
+        swing_share > 0 && std::any_of(first, history.end(), [&](const BalanceSample& sample) {
+          const std::size_t bus = to_index(grid.units[unit].bus);
+          return sample.is_missing[bus] && !first[-1].is_missing[bus] &&
+                 sample.voltages_pu[static_cast<Eigen::Index>(bus)] < max_collapsed_voltage_pu;
+        });
+    for (auto sample = first; sample != history.end(); ++sample) {
       UnitValues& values = sample->units[unit];
       const UnitValues& earlier = sample[-1].units[unit];
       values.swing_mw = compute_swing_mw(earlier, values);
       if (!is_metered(history.back(), unit)) {
-        values.upset_mw = std::max(swing_retention * earlier.upset_mw,
-                                   static_cast<float>(swing_share * values.swing_mw +
-                                                      rating_share * grid.units[unit].rating_mva));
+        values.upset_mw = std::max(
+            swing_retention * earlier.upset_mw,
+            static_cast<float>((is_unknown ? fault_error_share : swing_share) * values.swing_mw +
+                               rating_share * grid.units[unit].rating_mva));
       }
     }
   }
