@@ -117,6 +117,19 @@ TEST(ClosedLoop, OpensNothingForAShallowSagWithALargePhaseJump) {
               HoldsPromises());
 }
 
+TEST(ClosedLoop, MessagesOfTheLargestFleetFitADatagram) {
+  Scenario scenario = parse_scenario(
+      "duration_s = 12\nrelay_count = 50000\nsystem.backup_trip = false\n"
+      "event = [{at_s = 0, type = 'crash', relays = 'random:5000'},"
+      "{at_s = 1.05, type = 'unit_trip', unit = 'G01'}]",
+      "case.toml");
+  scenario.duration_s = 1.3;
+  FleetRig rig(std::move(scenario));
+  rig.run_scenario();
+  EXPECT_FALSE(rig.get_record().breakers.empty());
+  EXPECT_LE(rig.get_largest_message_size(), max_message_size);
+}
+
 TEST(ClosedLoop, AddsASecondTrip) {
   EXPECT_THAT(run_events("{at_s = 1.5, type = 'unit_trip', unit = 'G03'},"
                          "{at_s = 3.5, type = 'unit_trip', unit = 'G04'}"),

@@ -243,6 +243,15 @@ TEST_F(FleetCounting, IncludesARelayWithDelayedReportsInOneRoundAndThenReplacesI
   EXPECT_THAT(second.excluded, ElementsAre(IsFeeder(18)));
 }
 
+TEST_F(FleetCounting, ReplacesARelayWithDelayedReportsAtOnceOnRequest) {
+  relays[18].is_reporting = false;
+  run_for(200ms);
+  const CutSelection cut =
+      select_cut({.target_mw = 40, .limit_mw = 41, .includes_late_relays = false});
+  EXPECT_EQ(cut.rank, 21);
+  EXPECT_THAT(cut.excluded, ElementsAre(IsFeeder(18)));
+}
+
 TEST_F(FleetCounting, SummariesIdentifyDisconnectedRelaysOfEveryRankUntilTheyConnect) {
   ledger.set_summary_start(now);
   std::fill(relays.begin() + 20, relays.end(), Relay{.readiness = Readiness::connected});

@@ -56,6 +56,11 @@ class FleetRig {
       for (const GridTime time : {now, now + 3 * sample_period / 4}) {
         Outbox outbox;
         monitor_.handle_timer(time, outbox);
+        for (const OutgoingMessage& item : outbox) {
+          if (item.destination.role == Role::concentrator) {
+            largest_message_size_ = std::max(largest_message_size_, item.message->ByteSizeLong());
+          }
+        }
         follow_rounds(time, outbox, is_failed);
       }
     }
@@ -66,6 +71,9 @@ class FleetRig {
 
   const FleetMonitor& get_monitor() const { return monitor_; }
   const RunRecord& get_record() const { return record_; }
+
+  /// Of the updates to the other concentrator, which also carry each round.
+  std::size_t get_largest_message_size() const { return largest_message_size_; }
 
  private:
   static constexpr GridTime time_zero{100s};
@@ -245,6 +253,7 @@ class FleetRig {
   std::vector<GridTime> command_times_;            ///< By feeder.
   wire::UnitTelemetry telemetry_;
   RunRecord record_;
+  std::size_t largest_message_size_ = 0;
 };
 
 }  // namespace zomara

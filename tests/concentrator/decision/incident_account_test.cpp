@@ -157,6 +157,16 @@ TEST(IncidentAccount, SizesATripWhoseBusDrifts) {
   EXPECT_NEAR(run.highest_deficit_mw, run.get_loss_mw(), 0.05 * run.get_loss_mw());
 }
 
+TEST(IncidentAccount, KeepsATrippedUnitOfflineWhileTelemetryIsDown) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(8)});
+  run.run_until(event_time + 62s);
+  for (int table_index = 0; table_index < 2; ++table_index) {
+    run.estimator.set_header(wire::TableHeader(run.estimator.get_header()));
+    EXPECT_FALSE(run.estimator.get_swing_model().is_online(8, run.estimator.get_newest_index()));
+  }
+}
+
 /// Returns whether the trip of `unit` is still known after a scan from before it arrives at `age`.
 bool has_trip_after_scan(std::uint32_t unit, Duration age, bool is_undated) {
   TrackedGrid run;
@@ -177,6 +187,12 @@ TEST(IncidentAccount, UndatedScanThatArrivesAfterATripDoesNotRefuteIt) {
   EXPECT_FALSE(has_trip_after_scan(2, 500ms, false));
 }
 
+TEST(IncidentAccount, UndatedScanThatIsOverFourSecondsOldDoesNotRefuteATrip) {
+  for (const std::uint32_t unit : {2, 6, 10, 11}) {
+    EXPECT_TRUE(has_trip_after_scan(unit, 4500ms, true)) << "unit " << unit;
+  }
+}
+
 TEST(IncidentAccount, LocatesAndBoundsALossWithNoUnit) {
   for (std::size_t bus = 0; bus < 40; bus += 5) {
     SCOPED_TRACE(bus);
@@ -188,6 +204,18 @@ TEST(IncidentAccount, LocatesAndBoundsALossWithNoUnit) {
     const PowerStep& step = run.estimator.get_steps().front();
     EXPECT_EQ(step.likely_bus, bus);
     EXPECT_NEAR(step.size.mean_mw, 100, std::min(10.0, 3 * step.size.sigma_mw));
+  }
+}
+
+TEST(IncidentAccount, SizesAddedLoadWithinTheTolerance) {
+  for (std::size_t bus = 0; bus < 40; bus += 5) {
+    TrackedGrid run;
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), 100});
+    // No generation explains the step, so it may be a resistive fault until one would have cleared.
+    run.run_until(event_time + 480ms);
+    EXPECT_EQ(run.get_deficit_mw(), 0) << "bus " << bus;
+    run.run_until(event_time + 600ms);
+    EXPECT_NEAR(run.get_deficit_mw(), 100, 10) << "bus " << bus;
   }
 }
 

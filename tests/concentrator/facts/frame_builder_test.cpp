@@ -73,6 +73,27 @@ TEST_F(FrameBuilderTest, ReleasesACompleteFrameAtOnceAndAnIncompleteOneWhenOverd
   EXPECT_FALSE(take_frame(start_time + 3 * sample_period));
 }
 
+TEST_F(FrameBuilderTest, OneSlowSubstationDoesNotDelayEveryFrame) {
+  constexpr int delay_count = count_samples(400ms);
+  SampleIndex index = first_index;
+  const auto run_second = [&](std::size_t slow_count) {
+    for (const SampleIndex end = index + count_samples(1s); index < end; ++index) {
+      for (std::uint32_t substation = 0; substation < grid.substations.size(); ++substation) {
+        frames.add_reading(
+            to_sample_time(index), 0,
+            make_reading(index - (substation < slow_count ? delay_count : 0), substation));
+      }
+      while (take_frame(to_sample_time(index))) {
+      }
+    }
+  };
+  run_second(1);
+  EXPECT_LT(frames.get_latency(), 300ms);
+  run_second(grid.substations.size());
+  run_second(grid.substations.size());
+  EXPECT_GT(frames.get_latency(), 380ms);
+}
+
 TEST_F(FrameBuilderTest, AcceptsReadingsWhileItsClockIsBehindByAPeerTimeout) {
   const wire::SubstationReading reading = make_reading(first_index, 0);
   ASSERT_TRUE(is_valid_reading(reading, grid, start_time - 48ms));
