@@ -350,8 +350,9 @@ bool DeficitEstimator::is_trip_certain(const PowerStep& step, std::uint32_t unit
   }
   // A silent station, or one with other machines, shows little of this one. A fault at a silent
   // station would be a second failure.
-  const bool is_silent =
-      recorder_.get_history().back().is_missing[to_index(grid_->units[unit].bus)];
+  const BusId bus = grid_->units[unit].bus;
+  const bool is_silent = recorder_.get_history().back().is_missing[to_index(bus)] &&
+                         std::ranges::count(grid_->substations, bus, &Substation::bus) > 0;
   const bool has_size = best.size_log_odds - running.size_log_odds > certain_size_log_odds &&
                         zone_log_odds > min_zone_log_odds &&
                         age >= (is_silent ? schedule_.jump_count : primary_clearing_count);
@@ -409,12 +410,12 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
   };
   // A part of a station that has tripped as a whole explains no more than none of it.
   const unsigned all = (1U << step.candidates.size()) - 1;
-  const unsigned previous = mask;
-  for (const unsigned start : {0U, previous, all}) {
-    if (start == 0 || get_log_odds(start) > get_log_odds(mask) - wrong_size_log_odds) {
-      mask = std::ranges::max(
-          {mask, search_masks(start, step.candidates.size(), get_log_odds, are_alternatives)}, {},
-          get_log_odds);
+  for (const unsigned start : {mask, 0U, all}) {
+    mask = std::ranges::max(
+        {mask, search_masks(start, step.candidates.size(), get_log_odds, are_alternatives)}, {},
+        get_log_odds);
+    if (mask != 0 && get_score(mask).is_explained && get_log_odds(mask) > get_log_odds(0)) {
+      break;
     }
   }
   const TripScore& best = get_score(mask);
@@ -444,9 +445,10 @@ void DeficitEstimator::review_trips() {
   const SampleIndex newest = get_newest_index();
   for (PowerStep& step : steps_) {
     const SampleIndex age = newest - step.last_index;
-    const bool is_due =
-        newest % review_period_count == 0 ||
-        (step.has_trip && !step.has_certain_trip && (age > flow_count || &step != &steps_.back()));
+    const bool is_classified =
+        &step == &steps_.back() && age <= flow_count && !step.has_certain_trip;
+    const bool is_due = !is_classified && (newest % review_period_count == 0 ||
+                                           (step.has_trip && !step.has_certain_trip));
     if (!step.is_final && age > 0 && age <= max_review_count && is_due) {
       infer_trips(step);
     }
