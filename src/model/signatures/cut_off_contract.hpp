@@ -7,7 +7,9 @@ namespace zomara {
 /// All that the concentrators and a cut-off relay assume of each other. Counts are samples from the
 /// onset, which is sample 1. A loss is *clear* if no fault is near it in time.
 struct CutOffContract {
-  /// Beside a fleet that sheds, a cut-off relay opens only within this share of the loss.
+  /// Beside a fleet that sheds, a cut-off relay opens within the first share of the loss, and only
+  /// within the second.
+  static constexpr double promised_share = 0.6;
   static constexpr double reach_share = 0.85;
 
   /// It has commanded its breaker by then for a clear loss, or else by `held_count`.

@@ -13,6 +13,7 @@ wire::TableHeader make_steady_header(const Grid& grid, const std::vector<double>
   header.set_planned_ns(to_nanoseconds(time));
   header.set_measured_ns(to_nanoseconds(time));
   header.set_telemetry_ns(to_nanoseconds(time - telemetry_delay));
+  header.set_feeder_count(grid.feeders.size());
   header.set_inertia_factor(1);
   header.set_inertia_relative_sigma(0.03F);
   for (const std::uint32_t unit : list_tabled_units(grid)) {

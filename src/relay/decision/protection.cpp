@@ -92,9 +92,9 @@ struct Protection::Implementation : ProtectionState {
   }
 
   void apply_local_decision(Now now, ProtectionOutput& output) {
-    if (const std::optional<LocalStep> step =
-            local->decide_step({quality == SampleQuality::decaying, tables.get_opened_mw(),
-                                load_ratio, history.opening_index})) {
+    if (const std::optional<LocalStep> step = local->decide_step(
+            {quality == SampleQuality::decaying, tables.get_opened_mw(), load_ratio,
+             history.opening_index, quality == SampleQuality::blocked})) {
       const bool is_loss = step->rule == LocalRule::share || step->rule == LocalRule::whole;
       apply_step(now,
                  {step->mw, is_loss ? wire::RULE_OWN_BOUND : wire::RULE_TOP_UP, step->onset_index,
@@ -116,7 +116,7 @@ struct Protection::Implementation : ProtectionState {
       load_ratio = compute_load_ratio(load_mw, position->load_mw);
     }
     if (local) {
-      return is_blocked ? void() : apply_local_decision(now, output);
+      return apply_local_decision(now, output);
     }
     const StandaloneInputs inputs{
         table.header.get(),
@@ -225,6 +225,9 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   }
   state.quality = state.supervisor.classify_sample(sample);
   state.backup.handle_sample(now, sample, state.tables.get_latched(), state.supervisor.has_alarm());
+  if (state.quality == SampleQuality::blocked && state.local) {
+    state.local->add_blocked_sample(state.sample_index, sample.voltage_pu);
+  }
   if (state.quality != SampleQuality::blocked && state.is_adaptive()) {
     state.apply_adaptive_scheme(now, sample, output);
   } else if (state.supervisor.has_voltage_collapse() && state.is_adaptive()) {

@@ -8,10 +8,14 @@ namespace zomara {
 /// One bus's recent samples, and the measurements of them that need no explanation of an event.
 class BusMonitor {
  public:
-  explicit BusMonitor(const ShedSchedule& schedule)
-      : schedule_(schedule), detector_(schedule.jump_count) {}
+  explicit BusMonitor(const SystemOptions& options)
+      : schedule_(options),
+        undervoltage_pu_(options.undervoltage_pu),
+        detector_(schedule_.jump_count) {}
 
+  // Each `index` is later than the newest.
   void add_sample(SampleIndex index, double deviation_hz, double voltage_pu);
+  void add_blocked_sample(SampleIndex index, double voltage_pu);
 
   const ShedSchedule& get_schedule() const { return schedule_; }
   const Trace& get_trace() const { return trace_; }
@@ -24,26 +28,47 @@ class BusMonitor {
   /// The recent samples below the steady band. The crest of a swing only lowers the count.
   int get_low_count() const { return low_count_; }
 
-  /// The newest sample at which the voltage rose as it does when a fault clears.
+  /// The newest sample that a fault blocked, or at which the voltage rose as when one clears.
   SampleIndex get_clearing_index() const { return clearing_index_; }
+
+  /// The first sample after the newest gap that could hide a whole shed.
+  SampleIndex get_resumption_index() const { return resumption_index_; }
 
   /// The median frequency of the samples through `last` that one jump of phase cannot move. It is
   /// NaN if none of them is valid.
   double find_level_hz(SampleIndex last) const;
   double get_level_hz() const { return find_level_hz(get_now()); }
 
+  /// The last sample from `oldest` on whose level is within `margin_hz` of the highest.
+  SampleIndex find_fall_start(SampleIndex oldest, double margin_hz) const;
+
+  // The first jump from `oldest` on that looks like a loss, which lowers the voltage, or like a
+  // shed, which advances the phase and raises the voltage. A swing does neither abruptly.
+  std::optional<SampleIndex> find_loss_jump(SampleIndex oldest) const;
+  std::optional<SampleIndex> find_shed_jump(SampleIndex oldest) const;
+
   /// The deficit that inertia, governors and load damping cover from `first` to `last`. A tapered
   /// window suppresses swings. It is 0 if no sample is valid.
   double measure_imbalance_mw(const SwingModel& model, SampleIndex first, SampleIndex last) const;
 
+  /// The standard error that swings leave in that measurement, from `first` to the newest sample.
+  double measure_swing_error_mw(const SwingModel& model, SampleIndex first) const;
+
  private:
+  /// How far `member` has left the line of the samples before the jump at `index`, by `last`.
+  double measure_kink(float TracePoint::*member, SampleIndex index, SampleIndex last) const;
+  void detect_pause(SampleIndex index);
+
   ShedSchedule schedule_;
+  double undervoltage_pu_;
   JumpDetector detector_;
   Trace trace_;
   double frequency_sigma_hz_ = 0;
   double voltage_sigma_pu_ = 0;
   int low_count_ = 0;
+  SampleIndex valid_index_ = to_sample_index(distant_past);  ///< The newest that was not blocked.
   SampleIndex clearing_index_ = to_sample_index(distant_past);
+  SampleIndex resumption_index_ = to_sample_index(distant_past);
 };
 
 }  // namespace zomara

@@ -2,12 +2,16 @@
 
 #include "model/signatures/cut_off_contract.hpp"
 #include "relay/local/loss_rules.hpp"
+#include "relay/local/swing_belief.hpp"
 
 namespace zomara {
 namespace {
 
-/// With nothing to hold for, an emergency begins just before the end of the fleet's hold.
-constexpr double emergency_fall_ratio = 0.93;
+// The falls at which an emergency begins, over `ShedSchedule::hold_fall_hz`. With nothing to hold
+// for, it is just before the end of the fleet's hold. A bus swings far below the grid after a shed,
+// so with no sign of a further loss it is as late as the minimum frequency allows.
+constexpr double unheld_fall_ratio = 0.93;
+constexpr double swing_fall_ratio = 5.0 / 3;
 
 /// An emergency measures the RoCoF over this time, and checks it over a longer one.
 constexpr int emergency_count = count_samples(240ms);
@@ -21,17 +25,13 @@ constexpr double fall_start_share = 0.25;
 /// The smallest promised loss takes about this long to fall that far.
 constexpr int fall_lag_count = count_samples(100ms);
 
-/// It is measured over this time, in which voltage relief hides about as much as a swing adds.
-constexpr int fall_count = count_samples(900ms);
-constexpr double fall_share = 0.8;
-
-/// It has lasted if this share of its largest imbalance remains.
+/// A fall has lasted if this share of its largest imbalance over half of the hold remains.
 constexpr double lasting_share = 0.4;
 
 /// A lower bound of the rate at which the grid's frequency has fallen since the last step.
 double bound_fall_hz_per_s(const RuleContext& context) {
   const SampleIndex now = context.now;
-  const SampleIndex settled_index = context.step_index + context.schedule.get_settling_count();
+  const SampleIndex settled_index = context.get_settled_index();
   if (now - emergency_count < settled_index) {
     return 0;
   }
@@ -81,40 +81,111 @@ bool is_fall_onset(const RuleContext& context, SampleIndex onset) {
   return index + fall_lag_count > context.now;
 }
 
+/// The first sample from `onset` on whose level no fault disturbs.
+SampleIndex skip_fault(const RuleContext& context, SampleIndex onset) {
+  const SampleIndex level_count = SampleIndex{2} * context.schedule.jump_count;
+  return std::clamp(context.bus.get_clearing_index() + level_count, onset,
+                    onset + ShedSchedule::max_fault_count + level_count);
+}
+
+/// The belief from the samples between any fault at `onset` and any shed. It is empty if they are
+/// too few.
+LossBelief infer_belief(const RuleContext& context, SampleIndex onset) {
+  const SampleIndex first = skip_fault(context, onset);
+  if (first + emergency_count > context.now) {
+    return {};
+  }
+  const std::optional<SampleIndex> shed_index = context.bus.find_shed_jump(first + emergency_count);
+  return infer_swing_belief(context, onset, first, shed_index ? *shed_index - 1 : context.now);
+}
+
+/// Whether a fleet may be holding the loss or stopping its fall, or the filter may still explain
+/// it.
+bool is_held(const RuleContext& context) {
+  if (context.incident.position_mw > 0 ||
+      context.now - context.bus.get_clearing_index() < ShedSchedule::lasting_loss_count) {
+    return true;
+  }
+  const std::optional<LossCandidate>& candidate = context.candidate;
+  return candidate && candidate->belief.evidence > 0 &&
+         (context.now - candidate->get_onset_index() + 1 < CutOffContract::overdue_count ||
+          (candidate->belief.evidence > lasting_evidence &&
+           candidate->belief.compute_mean(&LossExplanation::shed_share) > 0.5));
+}
+
+/// The whole of a loss that no step has sized, by the best belief that there is. `measured_mw` is
+/// the inertial part of the imbalance.
+std::optional<RuleResult> size_new_loss(const RuleContext& context, double measured_mw) {
+  const std::optional<LossCandidate>& candidate = context.candidate;
+  const bool has_shed = context.incident.position_mw > 0;
+  // The fall confirms the candidate, if voltage relief or a swing explains the difference.
+  if (candidate && !candidate->is_sized() &&
+      (has_shed || candidate->belief.evidence > lasting_evidence)) {
+    if (const double share = measured_mw / candidate->belief.compute_quantile_mw(0.5);
+        share > 2 * min_fall_share && share < 2 * measured_share) {
+      return size_candidate(context, LocalRule::whole);
+    }
+  }
+  const SampleIndex oldest = context.now - check_count;
+  const std::optional<SampleIndex> jump_index =
+      context.bus.find_loss_jump(std::max(oldest, context.get_settled_index()));
+  if (has_shed && !jump_index) {
+    return std::nullopt;
+  }
+  const SampleIndex start =
+      std::min(context.bus.find_fall_start(oldest, fall_start_share * context.schedule.low_fall_hz),
+               context.now - emergency_count);
+  // Voltage relief can delay the fall by most of a second.
+  const LossBelief belief = infer_belief(context, jump_index > start - CutOffContract::clear_count
+                                                      ? jump_index.value_or(start)
+                                                      : start);
+  // No known generation explains the fall, so it may be a swing or the fall of an island.
+  return belief.compute_mean(&LossExplanation::is_hidden) > 0.5
+             ? std::nullopt
+             : size_loss(context, belief, LocalRule::whole);
+}
+
 }  // namespace
 
 std::optional<RuleResult> apply_emergency_rule(const RuleContext& context) {
-  const auto& [bus, schedule, incident, candidate, now] =
-      std::tie(context.bus, context.schedule, context.incident, context.candidate, context.now);
-  const bool is_explained = candidate && candidate->belief.evidence > 0;
+  const auto& [schedule, incident, candidate] =
+      std::tie(context.schedule, context.incident, context.candidate);
   // While the filter follows a shed, it explains the swing.
-  if (bus.get_low_count() == 0 ||
-      (is_explained && candidate->is_filtered && candidate->is_sized() &&
+  if (context.bus.get_low_count() == 0 ||
+      (candidate && candidate->is_filtered && candidate->is_sized() &&
+       candidate->belief.evidence > 0 &&
        candidate->belief.compute_mean(&LossExplanation::shed_share) > 0.5)) {
     return std::nullopt;
   }
   const double fall_hz_per_s = bound_fall_hz_per_s(context);
-  const double level_hz = bus.get_level_hz();
+  const double level_hz = context.bus.get_level_hz();
+  const double fall_ratio = (fall_hz_per_s * lead_s - level_hz) / schedule.hold_fall_hz;
   const bool has_shed = incident.position_mw > 0;
-  const bool is_held =
-      has_shed || is_explained || now - bus.get_clearing_index() < ShedSchedule::lasting_loss_count;
   if (!(fall_hz_per_s > schedule.urgent_hz_per_s / 10 &&
-        level_hz - fall_hz_per_s * lead_s <
-            -schedule.hold_fall_hz * (is_held ? critical_fall_ratio : emergency_fall_ratio) &&
+        fall_ratio > (is_held(context) ? lead_ratio : unheld_fall_ratio) &&
         (!has_shed || schedule.threatens_minimum(level_hz, fall_hz_per_s)))) {
     return std::nullopt;
   }
-  const double mw = measured_share * fall_hz_per_s * incident.model.get_inertia(now);
-  // The fall confirms a loss that the evidence did not, if voltage relief explains the difference.
-  if (candidate && !candidate->is_sized()) {
-    if (const double median_mw = candidate->belief.compute_quantile_mw(0.5);
-        mw < median_mw && mw > 2 * min_fall_share * median_mw) {
-      return size_candidate(context, LocalRule::whole);
+  const double mw = measured_share * fall_hz_per_s * incident.model.get_inertia(context.now);
+  if (std::optional<RuleResult> result = size_new_loss(context, mw)) {
+    return result;
+  }
+  // A share becomes the whole loss before anything is added to it.
+  if (incident.state == LocalState::following) {
+    if (std::optional<RuleResult> result =
+            size_loss(context, incident.loss.belief, LocalRule::whole);
+        result && result->position_mw > (1 + min_step_share) * incident.position_mw) {
+      return result;
     }
+  }
+  const bool may_be_swing = has_shed && !(candidate && !candidate->is_sized());
+  if ((may_be_swing && fall_ratio < swing_fall_ratio) ||
+      mw < min_step_share * incident.position_mw) {
+    return std::nullopt;
   }
   RuleResult result{LocalRule::emergency, incident.position_mw + mw};
   if (incident.state == LocalState::idle) {
-    result.loss = {now -
+    result.loss = {context.now -
                    std::min(check_count, count_samples(from_seconds(-level_hz / fall_hz_per_s)))};
   }
   return result;
@@ -125,16 +196,16 @@ std::optional<RuleResult> apply_fall_rule(const RuleContext& context) {
   const SampleIndex now = context.now;
   const SampleIndex onset = now - CutOffContract::held_count + 1;
   if (context.bus.get_low_count() < emergency_count || incident.loss.sized_mw > 0 ||
-      incident.state == LocalState::standalone || !is_fall_onset(context, onset)) {
+      incident.state == LocalState::standalone || context.was_paused_since(onset) ||
+      !is_fall_onset(context, onset)) {
     return std::nullopt;
   }
   // Other relays may have shed a part of it since.
-  const SampleIndex first =
-      std::clamp(context.bus.get_clearing_index(), onset, onset + ShedSchedule::max_fault_count);
+  constexpr int window_count = CutOffContract::held_count / 2;
   double peak_mw = 0;
-  for (SampleIndex last = now; last - fall_count >= first;
+  for (SampleIndex last = now; last - window_count >= skip_fault(context, onset);
        last -= context.schedule.confirmation_count) {
-    peak_mw = std::max(peak_mw, context.measure_imbalance_mw(last - fall_count, last));
+    peak_mw = std::max(peak_mw, context.measure_imbalance_mw(last - window_count, last));
   }
   // A resistive fault or returning generation leaves frequency low too, but no imbalance.
   const bool has_lasted =
@@ -143,9 +214,11 @@ std::optional<RuleResult> apply_fall_rule(const RuleContext& context) {
   if (!has_lasted || peak_mw < ShedSchedule::undersized_share * context.get_standalone_mw()) {
     return std::nullopt;
   }
-  LocalLoss loss = incident.has_acted() ? incident.loss : LocalLoss{onset};
-  loss.sized_mw = fall_share * peak_mw;
-  return RuleResult{LocalRule::fall, loss.sized_mw, false, loss};
+  // An emergency step for the same fall makes it no further loss.
+  const SampleIndex loss_onset =
+      incident.has_acted() ? std::min(onset, incident.loss.onset_index) : onset;
+  return size_loss(context, infer_belief(context, loss_onset),
+                   context.is_network_down ? LocalRule::whole : LocalRule::share);
 }
 
 }  // namespace zomara

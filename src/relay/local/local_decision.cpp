@@ -33,6 +33,7 @@ void LocalDecision::set_model(std::shared_ptr<const ResponseModel> model) {
 void LocalDecision::set_header(std::shared_ptr<const wire::TableHeader> header) {
   header_ = std::move(header);
   shed_mw_ = 0;
+  is_network_down_ = false;
   apply_header();
 }
 
@@ -65,15 +66,25 @@ void LocalDecision::end_incident() {
       units_.record_trip(unit);
     }
   }
+  is_network_down_ |= incident_->state == LocalState::standalone && shed_mw_ > 0;
   reset_incident();
   tracker_.clear_candidate();
 }
 
 void LocalDecision::add_sample(SampleIndex index, double deviation_hz, double voltage_pu) {
   bus_.add_sample(index, deviation_hz, voltage_pu);
+  advance_time();
+}
+
+void LocalDecision::add_blocked_sample(SampleIndex index, double voltage_pu) {
+  bus_.add_blocked_sample(index, voltage_pu);
+  advance_time();
+}
+
+void LocalDecision::advance_time() {
   tracker_.add_sample(bus_, step_index_);
   if (get_state() != LocalState::idle &&
-      index - incident_->loss.onset_index >
+      bus_.get_now() - incident_->loss.onset_index >
           ShedSchedule::incident_count - bus_.get_schedule().get_settling_count()) {
     end_incident();
   }
@@ -111,14 +122,21 @@ void LocalDecision::adopt_candidate(const LossCandidate& candidate) {
 }
 
 std::optional<RuleResult> LocalDecision::apply_rules(const LocalInputs& inputs) const {
-  const RuleContext context{
-      bus_,           bus_.get_schedule(), *header_,
-      inputs,         *incident_,          tracker_.get_candidate(),
-      bus_.get_now(), step_index_,         options_.has_backup_trip() ? 0 : failed_share};
+  const RuleContext context{bus_,
+                            bus_.get_schedule(),
+                            *header_,
+                            inputs,
+                            *incident_,
+                            tracker_.get_candidate(),
+                            bus_.get_now(),
+                            step_index_,
+                            options_.has_backup_trip() ? 0 : failed_share,
+                            is_network_down_,
+                            [this](SampleIndex index) { return make_prior(index); }};
   std::optional<RuleResult> result = apply_loss_rules(context);
   for (const auto apply_rule :
        {apply_emergency_rule, apply_fall_rule, apply_top_up_rule, apply_recovery_rule}) {
-    if (!result && !inputs.is_voltage_decaying) {
+    if (!result && !inputs.is_voltage_decaying && !inputs.has_voltage_collapse) {
       result = apply_rule(context);
     }
   }
@@ -131,8 +149,8 @@ std::optional<LocalStep> LocalDecision::apply_result(RuleResult result) {
     if (!incident_->has_acted()) {
       incident_->start_index = onset;
     }
-    if (result.rule == LocalRule::share || result.rule == LocalRule::whole) {
-      incident_->record_trip(find_likeliest_unit(result.loss->belief), onset);
+    incident_->record_trip(find_likeliest_unit(result.loss->belief), onset);
+    if (result.has_sized_candidate) {
       tracker_.mark_sized();
     }
     incident_->loss = std::move(*result.loss);
@@ -141,7 +159,12 @@ std::optional<LocalStep> LocalDecision::apply_result(RuleResult result) {
     }
   }
   LocalIncident& incident = *incident_;
-  if (result.has_missed_shed) {
+  if (result.exact_position_mw) {
+    incident.loss.exact_position_mw = *result.exact_position_mw;
+  } else if (result.rule != LocalRule::recovery) {
+    incident.loss.exact_position_mw = std::max(result.position_mw, incident.position_mw);
+  }
+  if (result.has_missed_shed || (is_network_down_ && result.position_mw > 0)) {
     incident.state = get_next_state(incident.state, LocalEvent::missed_shed);
   }
   const double mw = result.position_mw - incident.position_mw;
@@ -150,7 +173,7 @@ std::optional<LocalStep> LocalDecision::apply_result(RuleResult result) {
   }
   incident.state = get_next_state(incident.state, LocalEvent::step);
   incident.position_mw = result.position_mw;
-  incident.recovery_mw += result.rule == LocalRule::recovery ? mw : 0;
+
   shed_mw_ += mw;
   step_index_ = bus_.get_now();
   return LocalStep{mw, result.rule, incident.loss.onset_index,
@@ -179,6 +202,7 @@ double LocalDecision::follow_round(const LocalStep& round) {
   if (!incident_->has_acted()) {
     start_incident(round.onset_index);
   }
+  is_network_down_ = false;
   LocalIncident& incident = *incident_;
   if (incident.is_further_loss(round.onset_index)) {
     incident.loss = {.onset_index = round.onset_index, .earlier_mw = incident.fleet_mw};

@@ -16,16 +16,17 @@ struct LocalStep {
 /// functions of a `RuleContext`, and this class holds the state that they read.
 class LocalDecision {
  public:
-  explicit LocalDecision(const SystemOptions& options)
-      : options_(options), bus_(ShedSchedule(options)) {}
+  explicit LocalDecision(const SystemOptions& options) : options_(options), bus_(options) {}
 
   void set_model(std::shared_ptr<const ResponseModel> model);
   void set_header(std::shared_ptr<const wire::TableHeader> header);
 
-  /// Takes each sample that supervision has not blocked, while connected too.
+  // One of these takes each sample, while connected too. Supervision decides which.
   void add_sample(SampleIndex index, double deviation_hz, double voltage_pu);
+  void add_blocked_sample(SampleIndex index, double voltage_pu);
 
-  /// Applies the rules to the newest sample. Call it unless a summary has recently arrived.
+  /// Applies the rules to the newest sample. Call it unless a summary has recently arrived, or the
+  /// sample is blocked with no voltage collapse.
   std::optional<LocalStep> decide_step(const LocalInputs& inputs);
 
   /// The fleet's rounds have reached `round.mw` further. Returns how far that passes the position,
@@ -41,6 +42,7 @@ class LocalDecision {
 
  private:
   void apply_header();
+  void advance_time();
   void reset_incident();
   void start_incident(SampleIndex onset);
   void end_incident();
@@ -57,7 +59,8 @@ class LocalDecision {
   UnitStates units_;
   std::optional<LocalIncident> incident_;  ///< Absent until there is a model and a header.
 
-  double shed_mw_ = 0;  ///< Since the header.
+  double shed_mw_ = 0;            ///< Since the header.
+  bool is_network_down_ = false;  ///< As in `RuleContext`.
   SampleIndex step_index_ = to_sample_index(distant_past);
 };
 

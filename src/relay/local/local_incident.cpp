@@ -14,4 +14,11 @@ void LocalIncident::record_trip(std::optional<std::uint32_t> unit, SampleIndex o
   }
 }
 
+double predict_inertia(SwingModel model, std::optional<std::uint32_t> unit, SampleIndex index) {
+  if (unit && *unit < model.get_unit_count()) {
+    model.set_trip(*unit, index);
+  }
+  return model.get_inertia(index);
+}
+
 }  // namespace zomara

@@ -6,7 +6,7 @@
 namespace zomara {
 
 /// The rules of docs/local-decision.md.
-enum class LocalRule : std::uint8_t { round, share, whole, fall, top_up, emergency, recovery };
+enum class LocalRule : std::uint8_t { round, share, whole, top_up, emergency, recovery };
 
 enum class LocalState : std::uint8_t {
   idle,
@@ -43,6 +43,8 @@ struct LocalLoss {
   double earlier_mw = 0;  ///< The position before it.
   double sized_mw = 0;    ///< The size on which the position is based.
   double dropped_mw = 0;  ///< Load that dropped just before it, and offsets it.
+  /// The position that would leave no remainder, by the newest check or else the newest step.
+  double exact_position_mw = 0;
 };
 
 /// One relay's record of the losses of the last 10 s. Each amount is a position in its table.
@@ -52,8 +54,7 @@ struct LocalIncident {
   SampleIndex start_index = 0;  ///< The onset of the first loss.
   LocalLoss loss;
   double position_mw = 0;
-  double fleet_mw = 0;     ///< The position of the rounds that have arrived.
-  double recovery_mw = 0;  ///< The part of the position that only keeps frequency in the band.
+  double fleet_mw = 0;  ///< The position of the rounds that have arrived.
 
   bool has_acted() const { return state >= LocalState::following; }
 
@@ -63,5 +64,8 @@ struct LocalIncident {
   /// Removes `unit` from `model` at `onset`, unless it is absent or has tripped already.
   void record_trip(std::optional<std::uint32_t> unit, SampleIndex onset);
 };
+
+/// The inertia of `model` at `index`, if `unit` has tripped by then.
+double predict_inertia(SwingModel model, std::optional<std::uint32_t> unit, SampleIndex index);
 
 }  // namespace zomara

@@ -11,16 +11,21 @@ constexpr double unexplained_probability = 0.03;
 /// The error that all relays share in the size of a loss with no unit, which no one of them sees.
 constexpr double common_size_sigma_share = 0.04;
 
+// The surplus of a loss with no unit depends on its bus, which a relay does not know. Its belief
+// therefore has this weight against the mean share of all buses.
+constexpr double unitless_surplus_weight = 0.4;
+constexpr double unitless_surplus_share = -0.06;
+
 /// Unstable simulations are left out of the training, so the surplus varies this much more.
 constexpr double surplus_sigma_ratio = 2;
 
 }  // namespace
 
 double estimate_remainder_mw(const LossBelief& belief, const ShedProgress& progress) {
-  const double total_mw = std::max(progress.opened.mean_mw + progress.measured_mw, 1.0);
+  const double total_mw = std::max(progress.opened.mean_mw + progress.measured.mean_mw, 1.0);
   // With no explanation, any remainder is as likely.
   double weight_sum = unexplained_probability / total_mw;
-  double sum_mw = weight_sum * progress.measured_mw;
+  double sum_mw = weight_sum * progress.measured.mean_mw;
   for (const LossExplanation& loss : belief.explanations) {
     // If this relay's size was wrong, then so were those of about half of the others.
     const double others_mw = (loss.get_mw() - progress.sized_mw) / 2;
@@ -29,15 +34,18 @@ double estimate_remainder_mw(const LossBelief& belief, const ShedProgress& progr
         std::hypot(std::hypot(loss.size.sigma_mw, others_mw / std::numbers::sqrt2),
                    progress.opened.sigma_mw,
                    loss.unit ? 0 : common_size_sigma_share * loss.get_mw())};
+    const double surplus_mw = loss.unit ? loss.surplus.mean_mw
+                                        : std::lerp(unitless_surplus_share * loss.get_mw(),
+                                                    loss.surplus.mean_mw, unitless_surplus_weight);
     const PowerEstimate predicted{
-        expected.mean_mw - loss.surplus.mean_mw,
+        expected.mean_mw - surplus_mw,
         std::hypot(expected.sigma_mw, surplus_sigma_ratio * loss.surplus.sigma_mw,
-                   progress.swing_share * loss.get_mw())};
+                   std::hypot(progress.measured.sigma_mw, progress.error_share * loss.get_mw()))};
     const double weight =
-        loss.probability * compute_density_per_mw(predicted, progress.measured_mw);
+        loss.probability * compute_density_per_mw(predicted, progress.measured.mean_mw);
     weight_sum += weight;
     sum_mw += weight * (expected.mean_mw + std::pow(expected.sigma_mw / predicted.sigma_mw, 2) *
-                                               (progress.measured_mw - predicted.mean_mw));
+                                               (progress.measured.mean_mw - predicted.mean_mw));
   }
   return sum_mw / weight_sum;
 }

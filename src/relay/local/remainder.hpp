@@ -8,8 +8,8 @@ namespace zomara {
 struct ShedProgress {
   PowerEstimate opened;    ///< The load that should be open, by the relay's own position.
   double sized_mw = 0;     ///< The size of the loss on which the relay has acted.
-  double measured_mw = 0;  ///< The imbalance that remains.
-  double swing_share = 0;  ///< That measurement's error from swings, as a share of the loss.
+  PowerEstimate measured;  ///< The imbalance that remains, with its error from swings.
+  double error_share = 0;  ///< That measurement's other errors, as a share of the loss.
 };
 
 /// The part of the loss that is still to be shed. The measurement misses what voltages and line

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/protocol/table.pb.h"
+#include "model/signatures/cut_off_contract.hpp"
 #include "relay/local/local_incident.hpp"
 #include "relay/local/loss_tracker.hpp"
 
@@ -13,6 +14,8 @@ struct LocalInputs {
   double load_ratio = 1;  ///< The load of the neighbouring ranks over their tabled load.
   /// The newest opening of a breaker of the substation.
   SampleIndex opening_index = to_sample_index(distant_past);
+  /// The sample is blocked by an undervoltage that has outlasted any fault, at a low frequency.
+  bool has_voltage_collapse = false;
 };
 
 /// What a rule concludes. Only `LocalDecision` applies it.
@@ -21,10 +24,12 @@ struct RuleResult {
   double position_mw = 0;  ///< The position never falls, so a lower one is no step.
   bool has_missed_shed = false;
   std::optional<LocalLoss> loss;  ///< It replaces the incident's last loss.
+  bool has_sized_candidate = false;
+  std::optional<double> exact_position_mw;  ///< As in `LocalLoss`.
 };
 
 /// Each check measures the remainder over this time, which is more than the slowest swing's period.
-inline constexpr int check_count = count_samples(2100ms);
+inline constexpr int check_count = CutOffContract::first_check_count;
 
 /// Frequency that stays below the steady band for this long is no swing, and no fleet has acted.
 inline constexpr int low_timeout_count = count_samples(3s);
@@ -42,11 +47,14 @@ inline constexpr double wander_share = 0.01;
 /// so each sheds this share of its measurement.
 inline constexpr double measured_share = 0.75;
 
+/// A smaller share of a loss is further from the edge of the tolerance than a step's own error.
+inline constexpr double min_step_share = 0.035;
+
 /// Voltage relief and swings can hide all but this share of the fall that a loss should cause.
 inline constexpr double min_fall_share = 0.2;
 
-/// One bus can lead the grid's frequency by a quarter of its fall, so it outwaits a hold that far.
-inline constexpr double critical_fall_ratio = 1.25;
+/// One bus can lead the grid's frequency by a quarter of its fall, so it outwaits a limit that far.
+inline constexpr double lead_ratio = 1.25;
 
 /// From the middle of a level's samples until the breakers have opened.
 inline constexpr double lead_s = 0.1;
@@ -62,8 +70,21 @@ struct RuleContext {
   SampleIndex now = 0;
   SampleIndex step_index = 0;  ///< The relay's newest step, in any incident.
   double failed_share = 0;  ///< Of the tabled load, what may stay closed because its relay failed.
+  /// An earlier incident has shown that no fleet works, and no message has arrived since.
+  bool is_network_down = false;
+  std::function<LossPrior(SampleIndex)> make_prior;  ///< Takes an onset.
 
   double get_standalone_mw() const { return schedule.get_standalone_mw(header.load_mw()); }
+
+  /// The first sample that the openings of the newest step no longer disturb.
+  SampleIndex get_settled_index() const { return step_index + schedule.get_settling_count(); }
+
+  double get_feeder_mw() const { return header.load_mw() / std::max(header.feeder_count(), 1U); }
+
+  /// Whether the relay has missed samples near or after `onset`. A fleet has then replaced it.
+  bool was_paused_since(SampleIndex onset) const {
+    return bus.get_resumption_index() > onset - ShedSchedule::max_fault_count;
+  }
 
   double measure_imbalance_mw(SampleIndex first, SampleIndex last) const {
     return bus.measure_imbalance_mw(incident.model, first, last);

@@ -9,18 +9,16 @@ namespace {
 /// After a shed the exciters overshoot, which adds this share of it to the first check.
 constexpr double overshoot_share = 0.07;
 
-// Swings leave this error, as a share of the loss, in the first check and in later ones.
-constexpr double first_check_sigma = 0.06;
+/// The error of that correction, and of a later check or a table, as shares of the loss.
+constexpr double first_check_sigma = overshoot_share / 2;
 constexpr double later_check_sigma = 0.02;
 
 /// A fleet that works leaves at most the tolerance of 10%, and a check measures that to 3%.
 constexpr double max_fleet_remainder_share = 0.13;
 
-/// A smaller remainder is further from the edge of the tolerance than a top-up's own error.
-constexpr double min_top_up_share = 0.035;
-
-/// Half of the tolerance may be spent to keep frequency in the steady band.
-constexpr double max_recovery_share = 0.05;
+/// This much of the tolerance may be spent to keep frequency in the steady band. The rest is for
+/// the error of the remainder.
+constexpr double recovery_excess_share = 0.06;
 
 /// The share of the position that is open.
 double get_open_ratio(const RuleContext& context) {
@@ -32,17 +30,16 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
   const LocalIncident& incident = context.incident;
   const LocalLoss& loss = incident.loss;
   // A surplus before the incident is no part of the deficit, unless it was load that had dropped.
-  const double load_mw = context.header.load_mw();
   const SampleIndex before = incident.start_index - ShedSchedule::max_fault_count;
   const double baseline_mw =
       !incident.has_acted() || loss.dropped_mw > 0
           ? 0
           : std::min(context.measure_imbalance_mw(before - check_count, before),
-                     wander_share * load_mw);
+                     wander_share * context.header.load_mw());
 
   const double total_mw = get_open_ratio(context) * incident.position_mw;
   const double open_mw = total_mw - get_open_ratio(context) * loss.earlier_mw;
-  const double feeder_mw = load_mw / std::max(context.header.feeder_count(), 1U);
+  const double feeder_mw = context.get_feeder_mw();
   // The errors of whole feeders, of the table, and of which and how many relays have failed.
   const double failed_mw = context.failed_share * incident.position_mw;
   const double open_sigma_mw =
@@ -50,52 +47,67 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
                 std::pow(later_check_sigma * (total_mw + loss.earlier_mw), 2));
   return {{open_mw, open_sigma_mw},
           loss.sized_mw,
-          context.measure_imbalance_mw(first, context.now) - baseline_mw -
-              (is_first_check ? overshoot_share * open_mw : 0),
+          {context.measure_imbalance_mw(first, context.now) - baseline_mw -
+               (is_first_check ? overshoot_share * open_mw : 0),
+           context.bus.measure_swing_error_mw(incident.model, first)},
           is_first_check ? first_check_sigma : later_check_sigma};
+}
+
+/// Whether the remainder is more than a fleet that works would have left.
+bool shows_missed_shed(const RuleContext& context, double remainder_mw, double size_mw) {
+  const double unshed_mw = context.schedule.get_unshed_mw(context.header.load_mw());
+  if (context.incident.position_mw > 0) {
+    return remainder_mw > std::max(max_fleet_remainder_share * size_mw, unshed_mw / 2);
+  }
+  // An oscillation inside the steady band leaves no imbalance in two checks in a row.
+  const SampleIndex last = context.now - check_count;
+  return remainder_mw > std::max(max_fleet_remainder_share * size_mw, unshed_mw) &&
+         (context.bus.get_low_count() > 0 ||
+          (context.incident.loss.belief.evidence > lasting_evidence &&
+           context.measure_imbalance_mw(last - check_count, last) > unshed_mw));
 }
 
 }  // namespace
 
 std::optional<RuleResult> apply_top_up_rule(const RuleContext& context) {
-  const auto& [schedule, incident, now] = std::tie(context.schedule, context.incident, context.now);
+  const auto& [incident, now] = std::tie(context.incident, context.now);
   const LocalLoss& loss = incident.loss;
   const bool is_first = now - loss.onset_index < check_count;
-  const SampleIndex first =
-      std::max(now - check_count, context.step_index) + schedule.get_settling_count();
+  const SampleIndex first = std::max(now - check_count + context.schedule.get_settling_count(),
+                                     context.get_settled_index());
   // A fleet replaces silent relays within the first check.
   if (incident.state == LocalState::idle || (now - loss.onset_index + 1) % check_count != 0 ||
       now - first < check_count * 4 / 7 || (is_first && incident.state != LocalState::standalone)) {
     return std::nullopt;
   }
-  const ShedProgress progress = measure_progress(context, first, is_first);
-  const double remainder_mw = estimate_remainder_mw(loss.belief, progress);
-  const double total_mw = get_open_ratio(context) * incident.position_mw;
-  const double size_mw =
-      std::max(total_mw + progress.measured_mw, loss.belief.compute_quantile_mw(0.5));
-  const bool is_confirmed =
-      loss.belief.evidence > lasting_evidence || total_mw > 0 || context.bus.get_low_count() > 0;
-  const double unshed_mw = schedule.get_unshed_mw(context.header.load_mw());
-  RuleResult result{.has_missed_shed =
-                        is_confirmed && std::min(progress.measured_mw, remainder_mw) >
-                                            std::max(max_fleet_remainder_share * size_mw,
-                                                     unshed_mw / (total_mw > 0 ? 2 : 1))};
-  if (remainder_mw < min_top_up_share * size_mw) {
+  // The window would count load that others have opened since, unless its taper hides that.
+  if (context.bus.find_shed_jump(first + check_count / 7)) {
     return std::nullopt;
   }
-  const bool is_last = now + check_count - loss.onset_index > ShedSchedule::incident_count;
-  result.position_mw = incident.position_mw + (is_last ? min_certainty : measured_share) *
-                                                  remainder_mw / get_open_ratio(context);
-  if (result.has_missed_shed || incident.state == LocalState::standalone) {
+  const ShedProgress progress = measure_progress(context, first, is_first);
+  const double measured_mw = progress.measured.mean_mw;
+  const double remainder_mw = estimate_remainder_mw(loss.belief, progress);
+  const double open_ratio = get_open_ratio(context);
+  const double size_mw = std::max(open_ratio * incident.position_mw + measured_mw,
+                                  loss.belief.compute_quantile_mw(0.5));
+  RuleResult result{
+      .has_missed_shed = shows_missed_shed(context, std::min(measured_mw, remainder_mw), size_mw),
+      .exact_position_mw = incident.position_mw + remainder_mw / open_ratio};
+  if (remainder_mw < min_step_share * size_mw) {
     return result;
   }
-  // An opening that is certainly inside the loss is in order whether or not a fleet works.
-  result.position_mw = std::min(
-      result.position_mw, loss.earlier_mw + (1 - min_top_up_share) *
-                                                loss.belief.compute_quantile_mw(1 - min_certainty));
-  return incident.has_acted() && progress.measured_mw > 2 * min_top_up_share * size_mw
-             ? std::optional(result)
-             : std::nullopt;
+  const bool is_last = now + check_count - loss.onset_index > ShedSchedule::incident_count;
+  const double position_mw = std::lerp(incident.position_mw, *result.exact_position_mw,
+                                       is_last ? min_certainty : measured_share);
+  if (result.has_missed_shed || incident.state == LocalState::standalone) {
+    result.position_mw = position_mw;
+  } else if (incident.has_acted() && measured_mw > 2 * min_step_share * size_mw) {
+    // An opening that is certainly inside the loss is in order whether or not a fleet works.
+    const double ordered_mw =
+        (1 - min_step_share) * loss.belief.compute_quantile_mw(1 - min_certainty);
+    result.position_mw = std::min(position_mw, loss.earlier_mw + ordered_mw);
+  }
+  return result;
 }
 
 std::optional<RuleResult> apply_recovery_rule(const RuleContext& context) {
@@ -104,10 +116,11 @@ std::optional<RuleResult> apply_recovery_rule(const RuleContext& context) {
   const SampleIndex first = now - check_count * 5 / 7;
   if (incident.state != LocalState::standalone || now % CutOffContract::overdue_count != 0 ||
       now - incident.loss.onset_index < SampleIndex{3} * check_count ||
-      first < context.step_index + context.schedule.get_settling_count()) {
+      first < context.get_settled_index()) {
     return std::nullopt;
   }
-  const double room_mw = max_recovery_share * incident.position_mw - incident.recovery_mw;
+  const double room_mw =
+      (1 + recovery_excess_share) * incident.loss.exact_position_mw - incident.position_mw;
   const double mw = incident.model.compute_recovery_mw(
       context.bus.get_trace(), first, make_incident_goal(incident.loss.onset_index, now, room_mw));
   return RuleResult{LocalRule::recovery, incident.position_mw + mw};

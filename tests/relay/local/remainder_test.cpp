@@ -20,15 +20,16 @@ TEST(LossBelief, QuantileInvertsAMixtureOfSharpAndWideExplanations) {
 }
 
 TEST(Remainder, IsTheMeasurementIfNothingExplainsTheLoss) {
-  EXPECT_DOUBLE_EQ(estimate_remainder_mw({}, {{60, 3}, 0, 25, 0.02}), 25);
+  EXPECT_DOUBLE_EQ(estimate_remainder_mw({}, {{60, 3}, 0, {25}, 0.02}), 25);
 }
 
 TEST(Remainder, OmitsTheImbalanceThatAnExactShedLeaves) {
-  EXPECT_NEAR(estimate_remainder_mw(make_unit_belief(100, -7), {{100, 2}, 100, 7, 0.02}), 0, 0.5);
+  EXPECT_NEAR(estimate_remainder_mw(make_unit_belief(100, -7), {{100, 2}, 100, {7}, 0.02}), 0, 0.5);
 }
 
 TEST(Remainder, FollowsAMeasurementThatContradictsEveryExplanation) {
-  EXPECT_NEAR(estimate_remainder_mw(make_unit_belief(100, 0), {{100, 2}, 100, 40, 0.02}), 40, 0.5);
+  EXPECT_NEAR(estimate_remainder_mw(make_unit_belief(100, 0), {{100, 2}, 100, {40}, 0.02}), 40,
+              0.5);
 }
 
 RC_GTEST_PROP(Remainder, LiesBetweenTheExpectedAndTheMeasuredOne, ()) {
@@ -36,7 +37,7 @@ RC_GTEST_PROP(Remainder, LiesBetweenTheExpectedAndTheMeasuredOne, ()) {
   const double opened_mw = *rc::gen::inRange(0, 220);
   const double measured_mw = *rc::gen::inRange(-100, 200);
   const double mw = estimate_remainder_mw(make_unit_belief(loss_mw, 0),
-                                          {{opened_mw, 3}, loss_mw, measured_mw, 0.02});
+                                          {{opened_mw, 3}, loss_mw, {measured_mw}, 0.02});
   RC_ASSERT(mw >= std::min(loss_mw - opened_mw, measured_mw) - 1e-9);
   RC_ASSERT(mw <= std::max(loss_mw - opened_mw, measured_mw) + 1e-9);
 }
