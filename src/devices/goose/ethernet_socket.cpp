@@ -37,17 +37,35 @@ Value read_control_data(const cmsghdr* header) {
   return value;
 }
 
+/// The kernel has removed the VLAN tag before the filter runs.
+std::vector<sock_filter> make_filter(const std::set<std::uint16_t>& app_ids) {
+  // A longer program can exceed the default of net.core.optmem_max.
+  constexpr std::size_t max_app_id_count = 256;
+  constexpr sock_filter accept_frame = BPF_STMT(BPF_RET | BPF_K, max_goose_frame_size);
+  constexpr sock_filter drop_frame = BPF_STMT(BPF_RET | BPF_K, 0);
+  std::vector<sock_filter> program = {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 2 * ETH_ALEN),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, goose_ether_type, 1, 0),
+                                      drop_frame, BPF_STMT(BPF_LD | BPF_H | BPF_ABS, ETH_HLEN)};
+  if (app_ids.size() > max_app_id_count) {
+    program.push_back(accept_frame);
+    return program;
+  }
+  for (const std::uint16_t app_id : app_ids) {
+    program.insert(program.end(),
+                   {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, app_id, 0, 1), accept_frame});
+  }
+  program.push_back(drop_frame);
+  return program;
+}
+
 }  // namespace
 
 void EthernetSocket::open_socket() {
   FileDescriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   check_result(socket.is_valid(), "cannot open a raw socket, which needs CAP_NET_RAW");
-  // The kernel has removed the VLAN tag before the filter runs.
-  std::array<sock_filter, 4> program = {
-      {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 2 * ETH_ALEN),
-       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, goose_ether_type, 0, 1),
-       BPF_STMT(BPF_RET | BPF_K, max_goose_frame_size), BPF_STMT(BPF_RET | BPF_K, 0)}};
-  set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{program.size(), program.data()});
+  std::vector<sock_filter> program = make_filter(app_ids_);
+  set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER,
+             sock_fprog{static_cast<std::uint16_t>(program.size()), program.data()});
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(socket, SOL_SOCKET, SO_RCVBUF, receive_buffer_size);
   set_option(socket, SOL_PACKET, PACKET_AUXDATA, 1);

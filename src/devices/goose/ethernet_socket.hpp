@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/core/file_descriptor.hpp"
 #include "devices/goose/subscriber.hpp"
 
@@ -9,7 +11,9 @@ namespace zomara {
 /// missing, down or replaced at any time.
 class EthernetSocket {
  public:
-  explicit EthernetSocket(std::string interface) : interface_(std::move(interface)) {}
+  /// The kernel drops the frames whose APPID is not one of `app_ids`, unless those are very many.
+  EthernetSocket(std::string interface, std::set<std::uint16_t> app_ids)
+      : interface_(std::move(interface)), app_ids_(std::move(app_ids)) {}
 
   /// Binds to the interface if that is new. Returns why it is unusable, or an empty string.
   std::string maintain_binding();
@@ -27,6 +31,7 @@ class EthernetSocket {
   void bind_socket(unsigned interface_index);
 
   std::string interface_;
+  std::set<std::uint16_t> app_ids_;
   FileDescriptor socket_;
   unsigned interface_index_ = 0;
   MacAddress source_{};

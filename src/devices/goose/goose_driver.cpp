@@ -139,11 +139,11 @@ void GooseDriver::begin_pulses() {
       apply_write(write);
     }
   }
-  const bool is_sent = !writes.empty() && send_due_messages();
+  send_due_messages();
   for (const OutputWrite& write : writes) {
     if (now > write.expiry) {
       port_.finish_write(write, WriteResponse::refused, "withheld, because it has expired");
-    } else if (is_sent) {
+    } else if (is_sending_) {
       port_.finish_write(write, WriteResponse::acknowledged, "published");
     } else {
       // A retransmission may deliver a trip late, but not a close, whose interlocks have aged.
@@ -178,14 +178,12 @@ void GooseDriver::apply_write(const OutputWrite& write) {
   }
 }
 
-bool GooseDriver::send_due_messages() {
-  bool is_sent = true;
+void GooseDriver::send_due_messages() {
   for (Publisher& publisher : publishers_) {
     if (const std::optional<GooseMessage> message = publisher.take_message(port_.get_time())) {
-      is_sent &= link_.send_message(publisher.get_address(), *message);
+      is_sending_ = link_.send_message(publisher.get_address(), *message);
     }
   }
-  return is_sent;
 }
 
 }  // namespace zomara

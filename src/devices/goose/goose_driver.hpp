@@ -30,8 +30,7 @@ class GooseDriver : public BreakerDriver {
   void begin_pulses();
   void end_pulses();
   void apply_write(const OutputWrite& write);
-  /// Returns false if no network took one of the frames.
-  bool send_due_messages();
+  void send_due_messages();
 
   const GooseConfiguration& configuration_;
   GooseLink& link_;
@@ -39,6 +38,7 @@ class GooseDriver : public BreakerDriver {
   std::vector<Publisher> publishers_;
   std::map<FeederId, const GooseBreaker*> breakers_;
   std::multimap<std::size_t, const GooseBreaker*> breakers_by_block_;
+  bool is_sending_ = false;  ///< Whether a network took the newest frame.
   WakeEvent command_event_;
   std::jthread thread_;
 };

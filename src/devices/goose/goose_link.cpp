@@ -15,8 +15,14 @@ constexpr std::size_t max_batch_size = 64;
 GooseLink::GooseLink(const std::vector<std::string>& interfaces,
                      const std::vector<ControlBlock>& subscriptions)
     : interfaces_(subscriptions.empty() ? std::vector<std::string>() : interfaces),
-      sockets_(interfaces_.begin(), interfaces_.end()),
       subscriber_(subscriptions) {
+  std::set<std::uint16_t> app_ids;
+  for (const ControlBlock& block : subscriptions) {
+    app_ids.insert(block.address.app_id);
+  }
+  for (const std::string& interface : interfaces_) {
+    sockets_.emplace_back(interface, app_ids);
+  }
   maintain_bindings();
 }
 

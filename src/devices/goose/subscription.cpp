@@ -126,7 +126,7 @@ Subscription::Result Subscription::accept_message(const ReceivedMessage& receive
       return invalidate_values(received, {RejectionCause::malformed, error.what()});
     }
   }
-  const Result result{
+  Result result{
       .has_changed = has_other_data || !is_continuous || !is_valid(received.time),
       .gap_start = position_ && !is_continuous ? std::optional(arrival_time_) : std::nullopt};
   position_ = position;

@@ -84,6 +84,16 @@ def check_statuses(deployment):
     assert not count_rejections(deployment)
 
 
+def check_failed_contact(deployment):
+    """A valid position is one signal, which sheds nothing while the unit's power continues."""
+    shadow_trips = deployment.list_items("shadow-log")
+    deployment.breaker_servers[1].shows_units_offline.value = True
+    time.sleep(1)
+    deployment.breaker_servers[1].shows_units_offline.value = False
+    time.sleep(0.5)
+    assert deployment.list_items("shadow-log") == shadow_trips
+
+
 def check_foreign_frames(deployment):
     """Each frame shows the first unit and the line open, and none may change them."""
     server = deployment.breaker_servers[0]
@@ -151,8 +161,8 @@ def check_capture_with_tshark(deployment):
                            'goose.gocbRef contains "SHED"', "-T", "fields",
                            *(f"-e{name}" for name in names)],
                           check=True, capture_output=True, text=True).stdout
-    previous_frames, active_outputs = {}, set()
-    for line in text.splitlines():
+    lines, previous_frames, active_outputs = text.splitlines(), {}, set()
+    for line in lines:
         expert, block, *numbers, values = line.split("\t")
         time_s, state, sequence, lifetime_ms, vlan_id, priority = map(float, numbers)
         assert (expert, vlan_id, priority) == ("", VLAN_ID, 6), line
@@ -167,7 +177,11 @@ def check_capture_with_tshark(deployment):
         active_outputs |= {index % 2 for index, value in enumerate(values.split(","))
                            if value in ("1", "True")}
     assert len(previous_frames) == len(deployment.breaker_servers) and active_outputs == {0, 1}
-    print(f"tshark accepted {len(text.splitlines())} frames")
+    # The devices' own encoder is checked too, on the frames that precede any fault.
+    text = subprocess.run(["tshark", "-n", "-r", deployment.directory / "goose.pcap", "-c", "50",
+                           "-O", "goose"], check=True, capture_output=True, text=True).stdout
+    assert "BAY1CTRL/LLN0$GO$Plant" in text and "Expert Info" not in text, text
+    print(f"tshark accepted {len(lines)} frames")
 
 
 def main():
@@ -175,8 +189,8 @@ def main():
                           protocols=["goose"]) as deployment:
         commissioning.run_checks(deployment, [
             commissioning.check_points, commissioning.check_shadow_mode, check_statuses,
-            check_foreign_frames, check_invalid_inputs, commissioning.check_device_faults,
-            check_network_loss, commissioning.check_unit_trip,
+            check_failed_contact, check_foreign_frames, check_invalid_inputs,
+            commissioning.check_device_faults, check_network_loss, commissioning.check_unit_trip,
             commissioning.check_default_supervision, commissioning.check_restore_after_disk_loss,
             check_close_at_failover, commissioning.check_local_opening, check_capture_with_tshark])
 
