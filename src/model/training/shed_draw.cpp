@@ -1,41 +1,37 @@
 #include "model/training/shed_draw.hpp"
 
-#include <map>
-#include <numeric>
+#include <algorithm>
 
 namespace zomara {
 namespace {
 
-/// Prices, rotation and failed relays change which feeders open. A simulated shed skips up to this
-/// share of the cheapest ones.
-constexpr double max_skipped_share = 0.5;
+/// Failed relays and changes of price skip up to this share of the cheapest feeders. With backup
+/// trips none is skipped, so half of the draws skip none.
+constexpr double max_skipped_share = 0.4;
 
 }  // namespace
 
 std::vector<double> draw_shed(const Grid& grid, const ModelInputs& inputs, double mw,
                               Random& random) {
   std::vector<double> peak_mw(grid.buses.size());
-  std::map<double, std::vector<double>> peak_mw_by_price;
-  const double skipped_share = random.draw_uniform(0, max_skipped_share);
+  std::vector<const Feeder*> ranking;
+  const double skipped_share = std::max(0.0, random.draw_uniform(-1, 1) * max_skipped_share);
   for (const Feeder& feeder : grid.feeders) {
     peak_mw[to_index(feeder.bus)] += std::max(feeder.peak_mw, 0.0);
     if (feeder.is_sheddable && feeder.peak_mw > 0 && !random.draw_bernoulli(skipped_share)) {
-      peak_mw_by_price.try_emplace(feeder.continuity_price, grid.buses.size())
-          .first->second[to_index(feeder.bus)] += feeder.peak_mw;
+      ranking.push_back(&feeder);
     }
   }
+  // Rotation orders the feeders of one price at random.
+  random.shuffle(ranking);
+  std::ranges::stable_sort(ranking, {}, &Feeder::continuity_price);
   std::vector<double> shed_mw(grid.buses.size());
-  for (auto& [price, level_mw] : peak_mw_by_price) {
-    for (std::size_t bus = 0; bus < level_mw.size(); ++bus) {
-      level_mw[bus] *=
-          level_mw[bus] > 0 ? std::max(inputs.bus_load_mw[bus], 0.0) / peak_mw[bus] : 0;
-    }
-    const double total_mw = std::reduce(level_mw.begin(), level_mw.end());
-    const double share = mw < total_mw ? mw / total_mw : 1;
-    for (std::size_t bus = 0; bus < level_mw.size(); ++bus) {
-      shed_mw[bus] += share * level_mw[bus];
-    }
-    mw = std::max(0.0, mw - total_mw);
+  for (auto feeder = ranking.begin(); feeder != ranking.end() && mw > 0; ++feeder) {
+    const std::size_t bus = to_index((*feeder)->bus);
+    const double feeder_mw =
+        std::min(mw, (*feeder)->peak_mw / peak_mw[bus] * std::max(inputs.bus_load_mw[bus], 0.0));
+    shed_mw[bus] += feeder_mw;
+    mw -= feeder_mw;
   }
   return shed_mw;
 }
