@@ -62,7 +62,7 @@ struct IncidentResponse {
   using Rows = std::array<SignatureRow, 2 * incident_response_length>;
 
   Rows loss;
-  /// What a shed adds from its first opening, or a fault's clearing, or a line's reclosing. Each
+  /// What a shed adds from its first opening, or a fault's clearing. It is 0 for a line. Each
   /// residual is that of the sum with `loss`.
   Rows shed;
   /// The surplus that remains once as much load is shed, because voltages and line losses change.

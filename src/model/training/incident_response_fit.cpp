@@ -1,6 +1,6 @@
 #include "model/training/incident_response_fit.hpp"
 
-#include <Eigen/Eigenvalues>
+#include <Eigen/QR>
 #include <numbers>
 #include <numeric>
 
@@ -17,7 +17,14 @@ namespace {
 
 constexpr double period_s = to_seconds(sample_period);
 constexpr int row_count = 2 * incident_response_length;
-constexpr int simulation_count = 32;
+
+// The draws of the plant for each loss, and for each other event. With fewer, chance decides
+// between two neighbouring units.
+constexpr int loss_simulation_count = 64;
+constexpr int other_simulation_count = 32;
+
+/// The iterations that find the factors. Each multiplies their error by a ratio of eigenvalues.
+constexpr int factor_iteration_count = 2;
 
 // A relay's filter takes time in proportion to these.
 constexpr std::size_t region_count = 16;
@@ -121,7 +128,7 @@ void measure_surplus(BasicAcSystem<Real>& system, Real initial_mw, const AcCase&
   }
 }
 
-/// Applies `share` of each trial's first step, which is 1 or 0. A unit's trip cannot be undone.
+/// Applies `share` of each trial's first step, which is 1 or 0. Only a short circuit is undone.
 template <typename Real>
 void set_first_step(BasicAcSystem<Real>& system, const wire::Hypothesis& source,
                     const AcOperatingPoint& point, std::span<Trial> trials, double share) {
@@ -130,7 +137,7 @@ void set_first_step(BasicAcSystem<Real>& system, const wire::Hypothesis& source,
   }
   if (source.has_opened_line()) {
     std::vector<std::size_t> open_lines = point.open_lines;
-    open_lines.resize(open_lines.size() + (share > 0 ? 1 : 0), source.opened_line());
+    open_lines.push_back(source.opened_line());
     return system.set_open_lines(open_lines);
   }
   for (std::uint32_t bus = 0; bus < point.load_mw.size(); ++bus) {
@@ -174,7 +181,7 @@ void simulate_batch(std::span<const AcCase> cases, const wire::Hypothesis& sourc
   const int group_count =
       1 + std::lround((options.max_breaker_time_s - options.min_breaker_time_s) / period_s);
   for (int sample = 0, group = 0; sample < first_surplus_count; ++sample) {
-    if (sample == shed_delay_count) {
+    if (sample == shed_delay_count && !source.has_opened_line()) {
       shed = held;
       if (!is_loss(source)) {
         set_first_step(shed->system, source, cases.front().point, trials, 0);
@@ -199,7 +206,9 @@ void simulate_batch(std::span<const AcCase> cases, const wire::Hypothesis& sourc
     }
     const int shed_row = 2 * (sample - shed_delay_count);
     held.add_sample(lead_s, led_pu, trials, &Trial::loss, 2 * sample, 1);
-    held.add_sample(0, held.aligned_pu, trials, &Trial::shed, shed_row, -1);
+    if (shed || sample + 1 == shed_delay_count) {
+      held.add_sample(0, held.aligned_pu, trials, &Trial::shed, shed_row, -1);
+    }
     if (shed) {
       shed->add_sample(0, shed->aligned_pu, trials, &Trial::shed, shed_row, 1);
     }
@@ -240,6 +249,8 @@ std::vector<Trial> simulate_trials(const Grid& grid, const SystemOptions& option
   // Sources share their draws, so that chance does not favour one of two similar ones.
   Random random(0);
   Random(1).shuffle(source.buses);
+  const int simulation_count =
+      is_loss(source.hypothesis) ? loss_simulation_count : other_simulation_count;
   std::vector<int> lead_indexes(simulation_count);
   std::iota(lead_indexes.begin(), lead_indexes.end(), 0);
   Random(2).shuffle(lead_indexes);
@@ -254,7 +265,8 @@ std::vector<Trial> simulate_trials(const Grid& grid, const SystemOptions& option
         draw_case(grid, options, inputs, hypothesis, is_loss(hypothesis) ? size_mw : 0, random));
     trials.push_back({hypothesis.bus(), size_mw,
                       period_s * (lead_indexes[index] + 0.5) / simulation_count,
-                      draw_shed(grid, inputs, size_mw, random)});
+                      is_loss(hypothesis) ? draw_shed(grid, inputs, size_mw, random)
+                                          : std::vector<double>(grid.buses.size())});
     if (hypothesis.is_short_circuit()) {
       trials.back().fault_angle_rad = random.draw_uniform(0, std::numbers::pi / 2);
     }
@@ -289,9 +301,23 @@ SignatureRow encode_row(float mean, const Eigen::Matrix<float, 1, factor_count>&
                    ShortFloat::round_up(std::max(loadings.cwiseAbs().maxCoeff(), 1e-12F) / 127)};
   for (int factor = 0; factor < factor_count; ++factor) {
     row.loadings[factor] =
-        static_cast<std::int8_t>(std::lround(loadings[factor] / row.scale.get_value()));
+        static_cast<std::int8_t>(std::lrint(loadings[factor] / row.scale.get_value()));
   }
   return row;
+}
+
+/// Returns an orthonormal basis of the leading principal components of `values`, which has a column
+/// for each trial. Factors are independent and alike, so any basis serves.
+Eigen::MatrixXf find_factor_scores(const Eigen::MatrixXf& values) {
+  Eigen::MatrixXf products = Eigen::MatrixXf::Zero(values.cols(), values.cols());
+  products.selfadjointView<Eigen::Lower>().rankUpdate(values.transpose());
+  products.triangularView<Eigen::StrictlyUpper>() = products.transpose();
+  const auto identity = Eigen::MatrixXf::Identity(values.cols(), factor_count - 1);
+  Eigen::MatrixXf scores = identity;
+  for (int iteration = 0; iteration <= factor_iteration_count; ++iteration) {
+    scores = (products * scores).householderQr().householderQ() * identity;
+  }
+  return scores;
 }
 
 /// Regresses the trials' values at `bus` on the size, and on the principal components of the rest.
@@ -326,8 +352,7 @@ IncidentResponse fit_response(const wire::Hypothesis& source, const std::vector<
     const float noise = noise_sigmas[row % 2] / source.mean_mw();
     weighted.row(row) /= std::sqrt(weighted.row(row).squaredNorm() / count + noise * noise);
   }
-  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf> solver(weighted.transpose() * weighted);
-  const auto scores = solver.eigenvectors().rightCols<factor_count - 1>();
+  const Eigen::MatrixXf scores = find_factor_scores(weighted);
   loadings.rightCols<factor_count - 1>() = values * scores / std::sqrt(count - 2.0F);
   // Factors fit the traces that chose them better than they fit a new one.
   const Eigen::VectorXf residuals = (sums - sums * scores * scores.transpose()).rowwise().norm() *

@@ -25,9 +25,6 @@ constexpr double max_sag_score = 25;
 /// No event begins on a baseline that is this far below the best explanation.
 constexpr double onset_margin = 30;
 
-/// The width of the governors' deadband, within which frequency wanders freely.
-constexpr double min_unseen_fall_hz = 0.03;
-
 // Each onset starts this many losses, and this many other events.
 constexpr int onset_loss_count = 24;
 constexpr int onset_other_count = 16;
@@ -38,6 +35,14 @@ constexpr int gap_stride = 3;
 constexpr double gap_onset_score = -1;
 
 }  // namespace
+
+double measure_recent_fall_hz(const Trace& trace, SampleIndex last) {
+  const auto find_level_hz = [&](SampleIndex index) {
+    return trace.find_median(&TracePoint::deviation_hz, index - max_onset_lag, index)
+        .value_or(std::nan(""));
+  };
+  return find_level_hz(last - ShedSchedule::max_fault_count) - find_level_hz(last);
+}
 
 class LossFilter::Implementation {
  public:
@@ -53,11 +58,7 @@ class LossFilter::Implementation {
                           source.log_prior + compute_log_size_weight(prior_, source, source.size)});
     }
     // Beside large units a loss may show no jump, and the first is then that of its shed.
-    const auto find_level_hz = [&](SampleIndex last) {
-      return trace.find_median(&TracePoint::deviation_hz, last - max_onset_lag, last)
-          .value_or(std::nan(""));
-    };
-    if (find_level_hz(next_index_) - find_level_hz(jump_index - 1) > min_unseen_fall_hz) {
+    if (measure_recent_fall_hz(trace, jump_index - 1) > max_wander_hz) {
       first_onset_index_ = next_index_;
       next_index_ -= ShedSchedule::max_fault_count;
     }

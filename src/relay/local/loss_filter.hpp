@@ -7,6 +7,13 @@
 
 namespace zomara {
 
+/// Wandering load rarely moves frequency further within `ShedSchedule::max_fault_count` samples.
+inline constexpr double max_wander_hz = 0.015;
+
+/// The fall of frequency in that many samples through `last`. It is NaN if either end is missing.
+/// After a larger one than `max_wander_hz`, a filter also tries each onset in that time.
+double measure_recent_fall_hz(const Trace& trace, SampleIndex last);
+
 /// Explains one bus's trace from a jump on. Losses, short circuits and line openings compete, each
 /// at every onset near a jump and with every time of its shed or clearing, and so does a plain
 /// swing.

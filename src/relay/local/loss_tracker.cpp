@@ -8,6 +8,22 @@ namespace {
 /// The logarithm of the odds of a loss from which a disturbance is remembered.
 constexpr double candidate_evidence = -4;
 
+/// Whether a steady frequency has begun to fall. Beside large units a loss may show nothing else.
+bool has_begun_to_fall(const Trace& trace, SampleIndex now) {
+  const SampleIndex earlier = now - ShedSchedule::max_fault_count;
+  // The first test spares a quiet sample the medians.
+  if (!(trace.get_point(earlier).deviation_hz - trace.get_point(now).deviation_hz >
+            2 * max_wander_hz &&
+        measure_recent_fall_hz(trace, now) > 2 * max_wander_hz)) {
+    return false;
+  }
+  // The crest of a swing is steady in one of these intervals, but not in all.
+  return std::ranges::all_of(std::array{0, 1, 2}, [&](int half_count) {
+    return std::abs(measure_recent_fall_hz(
+               trace, earlier - half_count * ShedSchedule::max_fault_count / 2)) < max_wander_hz;
+  });
+}
+
 }  // namespace
 
 void LossTracker::add_sample(const BusMonitor& bus, SampleIndex step_index) {
@@ -15,7 +31,8 @@ void LossTracker::add_sample(const BusMonitor& bus, SampleIndex step_index) {
   if (jump_ && now - jump_->index >= ShedSchedule::standalone_count) {
     stop_filter();
   }
-  if (!jump_ && bus.get_trace().get_point(now).is_jump &&
+  if (!jump_ &&
+      (bus.get_trace().get_point(now).is_jump || has_begun_to_fall(bus.get_trace(), now)) &&
       now - step_index > SampleIndex{2} * bus.get_schedule().get_settling_count()) {
     jump_ = {now, bus.get_frequency_sigma_hz(), bus.get_voltage_sigma_pu()};
   }

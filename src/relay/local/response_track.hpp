@@ -11,7 +11,7 @@ inline constexpr int max_onset_lag = 2;
 /// What has followed the event.
 enum class EventOutcome : std::uint8_t {
   none,
-  /// The second step of its response: a shed, a fault's clearing or a line's reclosing.
+  /// The second step of its response: a shed or a fault's clearing.
   answered,
   /// Generation has returned, or a line has opened with the clearing.
   other

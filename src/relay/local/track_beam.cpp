@@ -87,8 +87,10 @@ void TrackBeam::add_steps(const ResponseTrack& track, const TrackSample& sample)
   };
   const bool is_first = track.get_step_count() == 0;
   if (!is_loss(*track.get_source().hypothesis)) {
-    add_step(clearing, is_first);
-    add_step(clearing_by_line, is_first && sample.is_valid);
+    // A line recloses only after a dead time, and the release covers that.
+    const bool may_clear = is_first && track.get_source().hypothesis->is_short_circuit();
+    add_step(clearing, may_clear);
+    add_step(clearing_by_line, may_clear && sample.is_valid);
     return;
   }
   // A gap would hide the difference between the steps, so it has only the likeliest one.
