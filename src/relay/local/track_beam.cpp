@@ -24,7 +24,7 @@ constexpr double return_release_probability = 0.0003;
 
 /// A response from a few simulations is too sure of itself, so its likelihood has this exponent
 /// when losses are compared.
-constexpr double information_share = 0.7;
+constexpr double information_share = 0.4;
 
 /// A belief omits each explanation that is less probable.
 constexpr double min_probability = 1e-5;
