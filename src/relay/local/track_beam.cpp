@@ -5,8 +5,8 @@ namespace {
 
 // The first round of a shed is all of the loss but for failed relays, unless the fleet doubts the
 // size or reserves the load of silent relays.
-constexpr EventStep whole_round{EventOutcome::answered, 0.93F, 0.12F, 0.1};
-constexpr EventStep partial_round{EventOutcome::answered, 0.5F, 0.2F, 0.03};
+constexpr EventStep whole_round{EventOutcome::answered, 0.96F, 0.06F, 0.1};
+constexpr EventStep partial_round{EventOutcome::answered, 0.6F, 0.2F, 0.05};
 
 /// A later round, as a share of the remainder or of `min_remainder_share`.
 constexpr EventStep later_round{EventOutcome::answered, 0.8F, 0.45F, 0.05};
