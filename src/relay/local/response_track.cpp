@@ -8,6 +8,10 @@ namespace {
 /// A response is linear in the size up to this many standard deviations of the simulated sizes.
 constexpr float max_size_score = 2.5;
 
+/// The standard deviation of each factor. It is below 1 because training widens every range of the
+/// plant, and a source with a wide response would otherwise lose to a neighbour with a narrow one.
+constexpr float factor_sigma = 0.85F;
+
 // Breakers open at any time within a sample, and their spread differs from the simulated one.
 constexpr float delay_sigma = 0.5F;
 constexpr float spread_sigma = 0.2F;
@@ -76,7 +80,7 @@ ResponseTrack::ResponseTrack(const BaselineTrack& baseline, const EventSource& s
   TrackState& state = baseline_.state;
   state.add_variance(0, square(source.size.sigma_mw / source.size.mean_mw));
   for (int factor = 1; factor < factor_count; ++factor) {
-    state.add_variance(factor, square(source.spread));
+    state.add_variance(factor, square(factor_sigma * source.spread));
   }
   for (int channel = 0; channel < channel_count; ++channel) {
     state.add_variance(TrackState::gain + channel, square(source.gain_sigma));
