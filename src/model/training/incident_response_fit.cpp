@@ -244,10 +244,18 @@ void remove_failed_trials(std::vector<Trial>& trials) {
   }
 }
 
+/// Moves all unmetered generation to `bus`. One plant loads the lines unlike many small ones.
+void concentrate_injections(AcOperatingPoint& point, std::size_t bus) {
+  const double total_mw = std::reduce(point.injection_mw.begin(), point.injection_mw.end());
+  std::ranges::fill(point.injection_mw, 0);
+  point.injection_mw[bus] = total_mw;
+}
+
 std::vector<Trial> simulate_trials(const Grid& grid, const SystemOptions& options,
                                    const ModelInputs& inputs, LossSource source) {
   // Sources share their draws, so that chance does not favour one of two similar ones.
   Random random(0);
+  Random bus_random(3);
   Random(1).shuffle(source.buses);
   const int simulation_count =
       is_loss(source.hypothesis) ? loss_simulation_count : other_simulation_count;
@@ -263,6 +271,9 @@ std::vector<Trial> simulate_trials(const Grid& grid, const SystemOptions& option
     hypothesis.set_bus(source.buses[index % source.buses.size()]);
     cases.push_back(
         draw_case(grid, options, inputs, hypothesis, is_loss(hypothesis) ? size_mw : 0, random));
+    if (hypothesis.has_unit() && index % 2 == 0) {
+      concentrate_injections(cases.back().point, bus_random.draw_index(grid.buses.size()));
+    }
     trials.push_back({hypothesis.bus(), size_mw,
                       period_s * (lead_indexes[index] + 0.5) / simulation_count,
                       is_loss(hypothesis) ? draw_shed(grid, inputs, size_mw, random)
