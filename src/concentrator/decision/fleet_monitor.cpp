@@ -31,7 +31,7 @@ constexpr Duration min_history_time = 100ms;
 /// An incident of several losses lasts up to this long.
 constexpr Duration max_deferral_time = 30s;
 
-/// Summaries continue for this long after one substation has read a low frequency.
+/// Summaries continue for this long after one relay has read a low frequency.
 constexpr Duration low_reading_hold_time = 400ms;
 
 bool is_valid_header(const wire::TableHeader& header, GridTime now) {
@@ -87,7 +87,11 @@ void FleetMonitor::handle_slice(GridTime now,
   islands_.set_header(header);
 }
 
-void FleetMonitor::handle_report(GridTime /*now*/, const Report& report, bool has_sensor_alarm) {
+void FleetMonitor::handle_report(GridTime now, const Report& report, bool has_sensor_alarm) {
+  // A relay whose own sensor shows a fall must hear that the fleet does not.
+  if (report.protection.is_sample_valid) {
+    record_deviation(now, report.frequency_hz - options_.nominal_hz);
+  }
   merger_.add_report(report, has_sensor_alarm, frames_.get_voltage_pu((*grid_)[report.feeder].bus));
 }
 
@@ -107,7 +111,11 @@ void FleetMonitor::add_reading(GridTime now, std::uint32_t sender,
   peers_[sender].update_time = now;
   ledger_.add_reading(now, reading);
   frames_.add_reading(now, pair[1].index == sender ? 1 : 0, reading);
-  if (reading.deviation_hz() < (options_.steady_minimum_hz - options_.nominal_hz) / 2) {
+  record_deviation(now, reading.deviation_hz());
+}
+
+void FleetMonitor::record_deviation(GridTime now, double deviation_hz) {
+  if (deviation_hz < (options_.steady_minimum_hz - options_.nominal_hz) / 2) {
     low_reading_time_ = now;
   }
 }

@@ -42,6 +42,7 @@ class FleetMonitor {
   };
 
   void add_reading(GridTime now, std::uint32_t sender, const wire::SubstationReading& reading);
+  void record_deviation(GridTime now, double deviation_hz);
   void send_facts(GridTime now, Outbox& outbox);
   void send_update(GridTime now, wire::FactUpdate update, Outbox& outbox) const;
   bool has_whole_view(GridTime now) const;
