@@ -26,9 +26,6 @@ constexpr double min_shortfall_share = 0.03;
 /// An order that becomes active does not apply to a loss that is being shed.
 constexpr Duration order_hold_time = 2s;
 
-/// With the rest of a summary, this fills a datagram.
-constexpr std::size_t max_excluded_count = 500;
-
 /// The balance needs about this long to halve a wide error.
 constexpr double correction_time_s = 1.2;
 
@@ -70,20 +67,6 @@ double sum_load_error_mw(std::span<const LedgerEntry> entries) {
     error_mw += entry.state == FeederState::open ? 2 * entry.change_mw : 0;
   }
   return error_mw;
-}
-
-wire::IncidentSummary make_summary(const CutSelection& selection) {
-  wire::IncidentSummary summary;
-  summary.mutable_round()->set_rank(selection.rank);
-  summary.mutable_round()->set_amount_mw(static_cast<float>(selection.expected_mw));
-  std::uint32_t previous_index = 0;
-  for (const FeederId feeder :
-       std::span(selection.excluded)
-           .first(std::min(selection.excluded.size(), max_excluded_count))) {
-    summary.add_excluded_feeders(to_index(feeder) -
-                                 std::exchange(previous_index, to_index(feeder)));
-  }
-  return summary;
 }
 
 }  // namespace
@@ -129,7 +112,8 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
       estimator.get_swing_model().get_inertia(estimator.get_newest_index()) *
       std::max(margin_hz, 0.0) / correction_time_s;
   const SilentReservation reservation =
-      reserve_silent_load(estimator, incident_, entries, schedule_);
+      reserve_silent_load(estimator.get_newest_index(), estimator.get_header().load_mw(), incident_,
+                          entries, schedule_);
   // Relays that run may still open after they have been replaced.
   const bool may_postpone =
       (incident_.release_index - incident_.last_index > ShedSchedule::max_fault_count ||

@@ -37,9 +37,6 @@ constexpr double critical_voltage_pu = 0.88;
 /// Five times the noise of one bus's voltage.
 constexpr double min_decline_pu = 0.005;
 
-/// Each round against a voltage collapse sheds this share of the load that the dip has relieved.
-constexpr double collapse_shed_share = 0.5;
-
 /// The share of the allowed fall that is a safety margin.
 constexpr double safety_share = 0.15;
 
@@ -91,28 +88,38 @@ class NeedMeasurement {
         !is_frequency_urgent(trace_, schedule_, fall_hz_per_s)) {
       return 0;
     }
+    const double inertia = estimator_.get_swing_model().get_inertia(now_);
+    const double unseen_mw = sum_unseen_mw(urgent_window_count);
+    const double inertial_mw = inertia * fall_hz_per_s - unseen_mw;
+    const double imbalance_mw = estimator_.measure_imbalance_mw(urgent_window_count) - unseen_mw;
+    const double lowest_hz = trace_.get_lowest_deviation_hz();
+    const double fall_share = (response_time_s * fall_hz_per_s - lowest_hz) /
+                              (schedule_.urgent_hz_per_s * ShedSchedule::urgent_time_s);
     double mw = bound_imbalance_mw(urgent_window_count);
-    if (schedule_.threatens_minimum(trace_.get_lowest_deviation_hz(), fall_hz_per_s / 2)) {
-      // Exciters raise the load for a second after a shed. What is shed for that stays as a
-      // surplus.
-      const double inertia = estimator_.get_swing_model().get_inertia(now_);
+    // Exciters raise the load for a second after a shed, which is no imbalance at nominal voltage.
+    // What is shed for that stays as a surplus.
+    if (imbalance_mw > 0 ? schedule_.threatens_minimum(lowest_hz, fall_hz_per_s / 2)
+                         : fall_share > 1 - safety_share) {
       const double safe_mw = incident_.net.mean_mw + schedule_.get_safe_surplus_mw(inertia) -
                              shed_.mw - shed_.shortfall_mw;
-      mw = std::max(mw, std::min({inertia * fall_hz_per_s - sum_unseen_mw(urgent_window_count),
-                                  compute_spare_mw() - shed_.shortfall_mw, safe_mw}));
+      mw = std::max(mw, std::min({inertial_mw, compute_spare_mw() - shed_.shortfall_mw, safe_mw}));
+    }
+    // At the minimum, fixed stages would shed more, and out of order.
+    if (fall_share > 1 - safety_share / 4) {
+      mw = std::max(mw,
+                    std::min(inertial_mw, certain_share * imbalance_mw - measure_fault_error_mw()));
     }
     return mw > estimator_.get_resolution_mw() / 4 ? mw : 0;
   }
 
   /// A voltage collapse relieves so much load that frequency does not fall until machines slip.
-  /// An over-shed is better than that blackout.
+  /// That load is shed, because an over-shed is better than a blackout.
   double size_voltage_mw() const {
     if (!is_shedding() || !is_voltage_collapsing(estimator_, schedule_)) {
       return 0;
     }
     const double dip_pu = 1 - trace_.get_means().get_point(now_).voltage_pu;
-    return collapse_shed_share * dip_pu * estimator_.get_header().load_mw() -
-           sum_unseen_mw(urgent_window_count);
+    return dip_pu * estimator_.get_header().load_mw() - sum_unseen_mw(urgent_window_count);
   }
 
   /// What returns frequency to the steady band in time, and keeps the governors' swing in it.

@@ -17,16 +17,29 @@ constexpr int max_return_count = count_samples(15s);
 /// A return can be sized this much larger than its drop.
 constexpr double max_return_ratio = 1.2;
 
+/// This outlasts the swings between machines.
+constexpr int ramp_window_count = count_samples(1s);
+
 /// Governors have absorbed an older drop of load, so it is no part of a loss's net deficit.
 constexpr int max_offset_count = count_samples(2s);
 
-/// Telemetry moves a slow response into the units' setpoints, so the governors are replayed too.
+/// The imbalance of a ramp before sample `index`, by the swing equation. After a step, the rotors
+/// and governors show a swing, and the step itself is in the account.
 double measure_earlier_mw(const DeficitEstimator& estimator, SampleIndex index) {
   const Trace& means = estimator.get_trace().get_means();
-  const std::vector<float> responses_mw = estimator.get_swing_model().replay_governors(means);
-  const double governor_mw =
-      index < means.get_oldest_index() ? 0 : responses_mw[index - means.get_oldest_index()];
-  return std::max({0.0, governor_mw, estimator.measure_earlier_imbalance_mw(index)});
+  const SampleIndex first = index - ramp_window_count;
+  const bool follows_step = std::ranges::any_of(estimator.get_steps(), [&](const PowerStep& step) {
+    return step.first_index <= index && index - step.first_index < ShedSchedule::incident_count &&
+           (step.follows_fault || std::abs(step.size.mean_mw) > 2 * estimator.get_resolution_mw());
+  });
+  if (follows_step || first < means.get_oldest_index()) {
+    return 0;
+  }
+  const SwingModel& model = estimator.get_swing_model();
+  const double mw = model.get_inertia(first) * means.find_fall_hz_per_s(first, index).value_or(0) +
+                    model.replay_governors(means)[(first + index) / 2 - means.get_oldest_index()];
+  // Demand wanders by about half of the resolution.
+  return std::max(0.0, mw - estimator.get_resolution_mw() / 2);
 }
 
 }  // namespace
@@ -41,7 +54,10 @@ bool is_frequency_urgent(const FleetTrace& trace, const ShedSchedule& schedule,
 
 bool is_frequency_low(const FleetTrace& trace, const ShedSchedule& schedule) {
   const double fall_hz = -trace.get_sustained_deviation_hz();
-  return fall_hz > schedule.low_fall_hz && fall_hz > 1.2 * trace.measure_oscillation_hz();
+  // One wrong bus at a power station moves the mean, and not the median.
+  const FleetFrame* frame = trace.find_frame(trace.get_means().get_newest_index());
+  return fall_hz > schedule.low_fall_hz && fall_hz > 1.2 * trace.measure_oscillation_hz() &&
+         frame != nullptr && frame->median_hz < -schedule.low_fall_hz / 2;
 }
 
 void IncidentAccount::add_loss(SampleIndex before_index, SampleIndex index, double mw,
@@ -81,6 +97,10 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   if (step.kind == Kind::split) {
     add_loss(step.first_index - 1, step.first_index, mw, tally);
     tally.trip_variance += std::pow(step.size.sigma_mw, 2);
+    return;
+  }
+  // A unit that telemetry has taken out of the model had stopped earlier, and changes no power.
+  if (step.kind == Kind::unread && step.last_index > step.before_index) {
     return;
   }
   const bool is_significant = std::abs(mw) > significant_sigmas * step.size.sigma_mw;
@@ -134,7 +154,7 @@ void IncidentAccount::update_unreleased_loss(const DeficitEstimator& estimator,
     if (entry.mw > std::max(unreleased_.mw, 2 * estimator.get_resolution_mw()) &&
         entry.mw < step.supply_mw && now - step.first_index > ShedSchedule::max_fault_count &&
         now - step.first_index < ShedSchedule::lasting_loss_count &&
-        estimator.has_frequency_fallen(step.before_index, entry.mw)) {
+        is_frequency_low(estimator.get_trace(), schedule_)) {
       unreleased_ = {step.first_index, entry.mw};
     }
   }

@@ -1,6 +1,12 @@
 #include "concentrator/decision/rank_selection.hpp"
 
 namespace zomara {
+namespace {
+
+/// With the rest of a summary, this fills a datagram.
+constexpr std::size_t max_excluded_count = 500;
+
+}  // namespace
 
 CutProgress sum_progress(std::span<const LedgerEntry> entries, std::optional<double> reach_mw) {
   CutProgress progress;
@@ -58,6 +64,20 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
   }
   std::ranges::sort(selection.excluded);
   return selection;
+}
+
+wire::IncidentSummary make_summary(const CutSelection& selection) {
+  wire::IncidentSummary summary;
+  summary.mutable_round()->set_rank(selection.rank);
+  summary.mutable_round()->set_amount_mw(static_cast<float>(selection.expected_mw));
+  std::uint32_t previous_index = 0;
+  for (const FeederId feeder :
+       std::span(selection.excluded)
+           .first(std::min(selection.excluded.size(), max_excluded_count))) {
+    summary.add_excluded_feeders(to_index(feeder) -
+                                 std::exchange(previous_index, to_index(feeder)));
+  }
+  return summary;
 }
 
 }  // namespace zomara

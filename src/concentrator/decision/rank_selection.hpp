@@ -57,4 +57,7 @@ CutProgress sum_progress(std::span<const LedgerEntry> entries, std::optional<dou
 std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
                                         const CutRequest& request);
 
+/// The round lacks its order and its times.
+wire::IncidentSummary make_summary(const CutSelection& selection);
+
 }  // namespace zomara

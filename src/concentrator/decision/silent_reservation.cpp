@@ -32,11 +32,11 @@ SilentBlock describe_block(std::span<const LedgerEntry> entries, double reach_mw
 
 }  // namespace
 
-SilentReservation reserve_silent_load(const DeficitEstimator& estimator,
+SilentReservation reserve_silent_load(SampleIndex now, double load_mw,
                                       const IncidentDeficit& incident,
                                       std::span<const LedgerEntry> entries,
                                       const ShedSchedule& schedule) {
-  const double standalone_mw = schedule.get_standalone_mw(estimator.get_header().load_mw());
+  const double standalone_mw = schedule.get_standalone_mw(load_mw);
   // A relay opens for a small loss only if it oversizes it, and then keeps no prompt schedule.
   const double reach_mw =
       Contract::reach_share *
@@ -54,8 +54,8 @@ SilentReservation reserve_silent_load(const DeficitEstimator& estimator,
     // Relays on different buses decide independently, and those of one substation do not.
     deadline_count = Contract::prompt_count;
   }
-  const bool has_expired = estimator.get_newest_index() - incident.last_index >
-                           deadline_count + schedule.get_settling_count();
+  const bool has_expired =
+      now - incident.last_index > deadline_count + schedule.get_settling_count();
   // Beside a fleet that can shed so little, a relay may open within the whole loss.
   const double whole_mw = is_large ? incident.released_mw : 0;
   return {has_expired ? std::nullopt : std::optional(std::max(reach_mw, whole_mw)),

@@ -124,11 +124,6 @@ DeficitEstimator::Response DeficitEstimator::measure_response(SampleIndex last, 
   return response;
 }
 
-double DeficitEstimator::measure_earlier_imbalance_mw(SampleIndex index) const {
-  const Response response = measure_response(index - schedule_.jump_count, count_samples(500ms));
-  return response.inertial_mw + response.governor_mw;
-}
-
 /// Buses swing against the rotors, and a fault upsets the playback, so both must show the fall.
 double DeficitEstimator::measure_imbalance_mw(int count) const {
   const SampleIndex now = get_newest_index();

@@ -44,9 +44,6 @@ class DeficitEstimator {
   /// The sum of the steps from `first` to before `end`, whose errors partly cancel.
   PowerEstimate sum_steps(std::size_t first, std::size_t end) const;
 
-  /// What rotors and governors were supplying before sample `index`.
-  double measure_earlier_imbalance_mw(SampleIndex index) const;
-
   /// The load that would have to open for frequency to settle at nominal, by the swing equation
   /// over the newest `count` samples.
   double measure_imbalance_mw(int count) const;

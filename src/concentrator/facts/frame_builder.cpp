@@ -13,6 +13,9 @@ constexpr int robust_reporter_count = 3;
 /// An opening that shows after no more missed frames than this is still inside its own jump.
 constexpr int max_missed_count = 3;
 
+/// From the first report of a command until a sample typically shows the opening.
+constexpr int travel_count = count_samples(60ms);
+
 /// The measured latency falls by this much with each frame, unless a reading confirms it.
 constexpr Duration latency_decay = 200us;
 constexpr int latency_decay_count = count_samples(1s);
@@ -158,16 +161,28 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
     const Substation& substation = grid_->substations[index];
     SubstationState& state = substations_[index];
     const SubstationState previous = state;
+    std::uint64_t commanded_breakers = 0;
     for (const wire::SubstationReading& reading : slot.substations[index]) {
       if (reading.reporters() != 0) {
         state.open_breakers = reading.open_breakers();
         state.index = slot.index;
+        commanded_breakers |= reading.commanded_breakers();
         frame.is_heard[to_index(substation.bus)] = true;
         sums[to_index(substation.bus)].add_medians(reading);
         sums[to_index(substation.bus)].add_loads(reading, substation.feeders, ledger);
       }
     }
-    const bool was_unheard = taken_index_ != 0 && taken_index_ - previous.index > max_missed_count;
+    if (state.index == slot.index) {
+      const std::uint64_t new_breakers =
+          commanded_breakers & ~std::exchange(state.commanded_breakers, commanded_breakers);
+      state.command_index = new_breakers == 0 ? state.command_index : slot.index;
+    } else if (state.index <= state.command_index + travel_count &&
+               slot.index >= state.command_index + travel_count) {
+      // As in the ledger, breakers that were commanded before the silence count as open.
+      state.open_breakers |= state.commanded_breakers;
+    }
+    const bool was_unheard = taken_index_ != 0 && state.index == slot.index &&
+                             taken_index_ - previous.index > max_missed_count;
     Reread reread{previous.index, slot.index};
     for (std::size_t breaker = 0; breaker < substation.feeders.size(); ++breaker) {
       const float load_mw = ledger.get_load_mw(substation.feeders[breaker]);

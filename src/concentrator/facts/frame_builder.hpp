@@ -71,6 +71,8 @@ class FrameBuilder {
   struct SubstationState {
     std::uint64_t open_breakers = 0;
     SampleIndex index = to_sample_index(distant_past);  ///< Of the newest frame that had a reading.
+    std::uint64_t commanded_breakers = 0;
+    SampleIndex command_index = 0;  ///< Of the frame that first showed the newest of those.
     double offset_mw = 0;      ///< The part of its rereads and corrections that frames still omit.
     double correction_mw = 0;  ///< The ledger's, at the newest frame.
   };

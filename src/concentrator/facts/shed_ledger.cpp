@@ -70,7 +70,9 @@ void ShedLedger::record_opening(FeederRecord& record, SampleIndex previous_index
                                 SampleIndex index) {
   // An opening in a long gap belongs to the first shed of that gap that passed its rank, or else to
   // the newest.
-  const SampleIndex shed_index = record.passed_index.value_or(last_opening_index_);
+  const SampleIndex shed_index = record.command_time >= to_sample_time(previous_index)
+                                     ? to_sample_index(record.command_time + opening_time_)
+                                     : record.passed_index.value_or(last_opening_index_);
   record.opening_index =
       index - previous_index > ShedSchedule::max_fault_count && shed_index > previous_index
           ? std::min(index, shed_index)
@@ -187,7 +189,9 @@ void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary,
 std::uint32_t ShedLedger::find_rank(const FeederRecord& record, std::uint64_t order_id) const {
   const std::optional<int> index =
       record.slice ? find_order_index(record.slice->header(), order_id) : std::nullopt;
-  if (!index || (record.row->state() == wire::FEEDER_DISARMED && !record.opening_index)) {
+  if (!index || (record.row->state() == wire::FEEDER_DISARMED && !record.opening_index &&
+                 record.command_time + late_relay_timeout <
+                     to_grid_time(record.slice->header().planned_ns()))) {
     return 0;
   }
   const wire::RankPosition& position = record.row->positions(*index);
@@ -232,6 +236,16 @@ FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord&
              : FeederState::silent;
 }
 
+/// Nearly every breaker obeys, so one whose substation falls silent after a command counts as open.
+std::optional<SampleIndex> ShedLedger::find_opening_index(GridTime now, FeederId feeder) const {
+  const FeederRecord& record = feeders_[to_index(feeder)];
+  const SubstationRecord& substation = substations_[to_index((*grid_)[feeder].substation)];
+  const GridTime deadline = record.command_arrival + opening_time_;
+  const bool is_presumed = record.command_time > distant_past && substation.read_time < deadline &&
+                           now > deadline && now - substation.arrival_time > report_timeout_;
+  return record.opening_index || !is_presumed ? record.opening_index : to_sample_index(deadline);
+}
+
 LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank) const {
   const FeederRecord& record = feeders_[to_index(feeder)];
   const SubstationRecord& substation = substations_[to_index((*grid_)[feeder].substation)];
@@ -240,7 +254,8 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
                     .rank = rank,
                     .load_mw = record.load_mw,
                     .is_reporting = now - record.report_time <= report_timeout_};
-  const GridTime loaded_time = record.opening_index ? to_sample_time(*record.opening_index) : now;
+  entry.opening_index = find_opening_index(now, feeder);
+  const GridTime loaded_time = entry.opening_index ? to_sample_time(*entry.opening_index) : now;
   if (const double unheard_s = to_seconds(loaded_time - record.loaded_time - late_relay_timeout);
       unheard_s > 0) {
     const double share = std::min(unheard_drift_per_s * unheard_s, max_unheard_change_share);
@@ -255,11 +270,11 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
   const GridTime action_time =
       std::max(record.command_time, record.opening_index ? loaded_time : distant_past);
   entry.is_recent_opening = is_outside_rounds && now - action_time < report_timeout_;
-  if (record.opening_index) {
+  if (entry.opening_index) {
     entry.state = FeederState::open;
-    entry.opening_index = record.opening_index;
-    entry.is_moving = substation.read_time - loaded_time < report_timeout_ / 2;
-    entry.has_acted_alone = record.has_opened_alone;
+    entry.is_moving =
+        record.opening_index && substation.read_time - loaded_time < report_timeout_ / 2;
+    entry.has_acted_alone = record.opening_index && record.has_opened_alone;
     return entry;
   }
   entry.state = classify_closed_feeder(now, record, substation);
@@ -290,7 +305,9 @@ std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t or
     const bool is_switched =
         record.opening_index ? record.is_manual : now - record.switch_time <= report_timeout_;
     const std::uint32_t rank = find_rank(record, order_id);
-    if (!is_switched && (record.opening_index ? *record.opening_index >= first_index : rank != 0)) {
+    const std::optional<SampleIndex> opening_index =
+        find_opening_index(now, to_id<FeederId>(index));
+    if (!is_switched && (opening_index ? *opening_index >= first_index : rank != 0)) {
       entries.push_back(describe_feeder(now, to_id<FeederId>(index), rank));
     }
   }

@@ -12,7 +12,7 @@ namespace zomara {
 
 /// What a feeder contributes to a cut.
 enum class FeederState : std::uint8_t {
-  open,       ///< It has opened automatically in this incident.
+  open,       ///< It has opened automatically in this incident, or fell silent after a command.
   opening,    ///< A relay that is heard has commanded it, or has been sent a round that covers it.
   available,  ///< It opens if a round covers it.
   late,       ///< Its reports have just stopped. It may open if a round covers it.
@@ -114,6 +114,7 @@ class ShedLedger {
   std::uint32_t find_rank(const FeederRecord& record, std::uint64_t order_id) const;
   FeederState classify_closed_feeder(GridTime now, const FeederRecord& record,
                                      const SubstationRecord& substation) const;
+  std::optional<SampleIndex> find_opening_index(GridTime now, FeederId feeder) const;
   LedgerEntry describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank) const;
   void record_opening(FeederRecord& record, SampleIndex previous_index, SampleIndex index);
   void record_closing(FeederId feeder);

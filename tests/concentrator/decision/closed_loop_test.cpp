@@ -180,6 +180,54 @@ TEST(ClosedLoop, OpensNothingForLoadThatDropsAndReturns) {
               HoldsPromises());
 }
 
+TEST(ClosedLoop, DoesNotReplaceSubstationsThatFallSilentAfterTheirCommands) {
+  const Verdict verdict = run_events(
+      fmt::format("{}, {{at_s = 1.55, type = 'pause', relays = 'substation:S01,S02,S03,S30'}}",
+                  largest_trip),
+      true, "night");
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_NEAR(verdict.incidents.at(0).shed_mw, verdict.incidents.at(0).deficit_mw, 3);
+}
+
+TEST(ClosedLoop, OpensNothingInTheSwingAfterAFaultThatLowersFrequency) {
+  EXPECT_THAT(run_events("{at_s = 0.504, type = 'short_circuit', substation = 'S01', "
+                         "resistance_pu = 0.19, duration_s = 0.227}",
+                         false, "night"),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, DoesNotTakeTheSwingAfterAReturnOfLoadForADeficit) {
+  EXPECT_THAT(run_events("{at_s = 0.5, type = 'load_step', substation = 'S33', mw = -27},"
+                         "{at_s = 2.5, type = 'load_step', substation = 'S33', mw = 27},"
+                         "{at_s = 3.9, type = 'unit_trip', unit = 'G03'}",
+                         true, "night"),
+              HoldsPromises());
+}
+
+TEST(ClosedLoop, LeavesNoUnsafeSurplusAfterMostOfTheInertiaHasTripped) {
+  const Verdict verdict = run_events(
+      "{at_s = 2.04, type = 'unit_trip', unit = 'G01'},"
+      "{at_s = 2.067, type = 'unit_trip', unit = 'G02'},"
+      "{at_s = 2.094, type = 'unit_trip', unit = 'G03'}",
+      true, "night");
+  EXPECT_THAT(verdict, HoldsPromises());
+}
+
+TEST(ClosedLoop, StopsAVoltageCollapseThatAnExactShedLeaves) {
+  const Verdict verdict = FleetRig(parse_scenario(R"(
+      seed = 40230
+      duration_s = 14.3
+      dispatch = "day"
+      output_mw = {G03 = 108.398}
+      event = [
+        {at_s = 2.067, type = "unit_trip", unit = "G03"},
+        {at_s = 4.067, type = "generation_loss", substation = "S03", mw = 117.018},
+      ])",
+                                                  "case.toml"))
+                              .run_scenario();
+  EXPECT_FALSE(verdict.is_collapsed) << format_verdict(verdict);
+}
+
 TEST(ClosedLoop, ReplacesCrashedSubstationsAroundTheLoss) {
   EXPECT_THAT(run_events("{at_s = 1.5, type = 'crash', relays = 'substation:S01,S02,S03,S30'},"
                          "{at_s = 1.5, type = 'unit_trip', unit = 'G02'}",

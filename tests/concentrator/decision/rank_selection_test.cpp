@@ -49,6 +49,23 @@ TEST(SelectRank, FillsTheRanksBelowARelaysOwnOpeningOnlyWithinTheOrderLimit) {
   EXPECT_FALSE(select_rank(entries, {.order_limit_mw = 15}));
 }
 
+TEST(SelectRank, OpensAnExportingFeederOnlyOnTheWayToALoad) {
+  auto entries = make_entries({available, available, available, available});
+  entries[0].load_mw = entries[2].load_mw = -2;
+  EXPECT_FALSE(select_rank(entries, {}));
+  EXPECT_EQ(select_rank(entries, {.target_mw = 9, .limit_mw = 11}).value().rank, 2);
+}
+
+TEST(SelectRank, ExcludesAndReplacesLateRelaysIfFrequencyCannotWait) {
+  const auto entries = make_entries({late, available, available});
+  CutRequest request{.target_mw = 20, .limit_mw = 22};
+  EXPECT_EQ(select_rank(entries, request).value().rank, 2);
+  request.includes_late_relays = false;
+  const CutSelection selection = select_rank(entries, request).value();
+  EXPECT_EQ(selection.rank, 3);
+  EXPECT_THAT(selection.excluded, testing::ElementsAre(FeederId{0}));
+}
+
 RC_GTEST_PROP(SelectRank, WhatMayOpenStaysWithinTheLimitAndNoFollowerIsSkipped, ()) {
   auto entries = make_entries(*rc::gen::container<std::vector<FeederState>>(
       rc::gen::element(open, opening, available, available, late, pending, silent, stuck)));

@@ -101,6 +101,56 @@ TEST_F(FrameBuilderTest, AcceptsReadingsWhileItsClockIsBehindByAPeerTimeout) {
   EXPECT_TRUE(take_frame(start_time + sample_period));
 }
 
+/// Follows the tabled load of the first substation, while the second is always heard.
+class SilentSubstationTest : public FrameBuilderTest {
+ protected:
+  GridFrame advance_frame(std::optional<wire::SubstationReading> reading) {
+    add_reading(++index_, 1);
+    if (reading) {
+      reading->set_sample_index(index_);
+      frames.add_reading(to_sample_time(index_), 0, *reading);
+    }
+    return take_frame(to_sample_time(index_) + 15ms).value();
+  }
+
+  float get_tabled_mw(const GridFrame& frame) const {
+    return frame.tabled_mw[to_index(grid.substations[0].bus)];
+  }
+
+  wire::SubstationReading reading = make_reading(0, 0);
+  const float feeder_mw = ledger.get_load_mw(grid.substations[0].feeders[0]);
+
+ private:
+  SampleIndex index_ = to_sample_index(start_time);
+};
+
+TEST_F(SilentSubstationTest, AnOpeningThatIsReadLateMakesNoStep) {
+  const float closed_mw = get_tabled_mw(advance_frame(reading));
+  for (int count = 0; count < 10; ++count) {
+    advance_frame(std::nullopt);
+  }
+  reading.set_open_breakers(1);
+  const GridFrame frame = advance_frame(reading);
+  EXPECT_THAT(frame.rereads, testing::ElementsAre(testing::Field(&Reread::mw, feeder_mw)));
+  EXPECT_NEAR(get_tabled_mw(frame), closed_mw, 1e-3);
+  for (int count = 0; count < count_samples(300s); ++count) {
+    advance_frame(reading);
+  }
+  EXPECT_NEAR(get_tabled_mw(advance_frame(reading)), closed_mw - feeder_mw, 0.01 * feeder_mw);
+}
+
+TEST_F(SilentSubstationTest, ACommandedBreakerOpensAfterItsTravelTime) {
+  reading.set_commanded_breakers(1);
+  const float closed_mw = get_tabled_mw(advance_frame(reading));
+  EXPECT_EQ(get_tabled_mw(advance_frame(std::nullopt)), closed_mw);
+  for (int count = 0; count < 10; ++count) {
+    advance_frame(std::nullopt);
+  }
+  EXPECT_NEAR(get_tabled_mw(advance_frame(std::nullopt)), closed_mw - feeder_mw, 1e-3);
+  reading.set_open_breakers(1);
+  EXPECT_THAT(advance_frame(reading).rereads, testing::IsEmpty());
+}
+
 TEST_F(FrameBuilderTest, IgnoresStaleAndFutureReadings) {
   for (const SampleIndex index : {INT64_MIN, first_index - 100, first_index + 100, INT64_MAX}) {
     if (const auto reading = make_reading(index, 0); is_valid_reading(reading, grid, start_time)) {

@@ -109,5 +109,74 @@ TEST_F(ShedLedgerTest, AnOlderReadingDoesNotUndoAnOpening) {
   EXPECT_EQ(get_entry().state, FeederState::open);
 }
 
+TEST_F(ShedLedgerTest, ACommandThatIsReportedWithAnOldSampleIsNotStuck) {
+  send_round();
+  wire::SubstationReading lagging = reading;
+  lagging.set_sample_index(to_sample_index(now - 80ms));
+  lagging.set_commanded_breakers(1);
+  ledger.add_reading(now, lagging);
+  report_for(60ms);
+  EXPECT_EQ(get_entry().state, FeederState::opening);
+}
+
+TEST_F(ShedLedgerTest, ACommandedFeederThatFallsSilentCountsAsOpenUntilItIsRead) {
+  send_round();
+  reading.set_commanded_breakers(1);
+  report_for(20ms);
+  const SampleIndex command_index = to_sample_index(now);
+  now += 15s;
+  EXPECT_EQ(get_entry().state, FeederState::open);
+  EXPECT_THAT(ledger.list_entries(now, order_id, command_index + 10), testing::IsEmpty());
+  reading.set_commanded_breakers(0);
+  report_for(20ms);
+  EXPECT_EQ(get_entry().state, FeederState::available);
+}
+
+TEST_F(ShedLedgerTest, AnUnheardFeederIsOverdueOnceItsFirstRoundHasExpired) {
+  now += 200ms;
+  send_round();
+  now += 40ms;
+  send_round();
+  EXPECT_FALSE(get_entry().is_overdue);
+  now += 40ms;
+  EXPECT_EQ(get_entry().state, FeederState::pending);
+  EXPECT_TRUE(get_entry().is_overdue);
+}
+
+TEST_F(ShedLedgerTest, AnOpeningThatACrewReclosesStillCountsTowardItsCut) {
+  reading.set_open_breakers(1);
+  report_for(20ms);
+  reading.set_open_breakers(0);
+  report_for(200ms);
+  EXPECT_THAT(ledger.list_entries(now, order_id, 0),
+              testing::ElementsAre(testing::Field(&LedgerEntry::state, FeederState::open),
+                                   testing::Field(&LedgerEntry::state, FeederState::available)));
+  EXPECT_THAT(ledger.list_entries(now, order_id, to_sample_index(now)), testing::SizeIs(1));
+}
+
+TEST_F(ShedLedgerTest, AnUnreadOpeningBelongsToTheFirstShedThatPassedItsRank) {
+  now += 2s;
+  send_round();
+  const SampleIndex first_index = to_sample_index(now);
+  now += 12s;
+  send_round();
+  reading.set_open_breakers(1);
+  report_for(20ms);
+  EXPECT_EQ(get_entry().opening_index, first_index);
+}
+
+TEST_F(ShedLedgerTest, ARelayThatIsHeardAgainCorrectsItsLoad) {
+  reading.set_voltage_pu(1);
+  reading.add_loads_mw(2);
+  report_for(20ms);
+  now += 11s;
+  EXPECT_NEAR(get_entry().change_mw, 0.4, 0.01);
+  reading.set_loads_mw(0, -1);
+  report_for(20ms);
+  EXPECT_EQ(get_entry().load_mw, -1);
+  EXPECT_EQ(get_entry().change_mw, 0);
+  EXPECT_EQ(ledger.get_correction_mw(SubstationId{0}), 3);
+}
+
 }  // namespace
 }  // namespace zomara
