@@ -60,6 +60,22 @@ UnreadLoad sum_unread_load(std::span<const LedgerEntry> entries, std::optional<d
   return load;
 }
 
+/// Adjacent ranks can share a cause of failure. Returns the load of the stuck breakers at the end of
+/// the cut, beyond the one that chance explains, because as much again may be stuck after them.
+double sum_stuck_run_mw(std::span<const LedgerEntry> entries) {
+  double run_mw = 0;
+  bool is_in_run = false;
+  for (const LedgerEntry& entry : entries) {
+    if (entry.state == FeederState::stuck) {
+      run_mw += std::exchange(is_in_run, true) ? entry.load_mw : 0;
+    } else if (entry.state == FeederState::open || entry.state == FeederState::opening) {
+      run_mw = 0;
+      is_in_run = false;
+    }
+  }
+  return run_mw;
+}
+
 /// The change of an unheard load is about one standard deviation, so this is two.
 double sum_load_error_mw(std::span<const LedgerEntry> entries) {
   double error_mw = 0;
@@ -146,6 +162,8 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
   if (progress.expected_mw > 0 &&
       request.target_mw - progress.expected_mw < min_shortfall_share * deficit_mw) {
     request.target_mw = 0;
+  } else {
+    request.target_mw += sum_stuck_run_mw(entries);
   }
   return request;
 }

@@ -143,14 +143,16 @@ class NeedMeasurement {
     if (!is_lasting && (!onset || now_ - *onset < recovery_delay_count)) {
       return 0;
     }
+    const SampleIndex end_index =
+        onset ? *onset + ShedSchedule::incident_count : now_ + governor_swing_count;
     RecoveryGoal goal{
-        .deadline = onset ? *onset + ShedSchedule::incident_count : now_ + governor_swing_count / 2,
+        .deadline = is_lasting ? std::min(end_index, now_ + governor_swing_count / 2) : end_index,
         .max_mw = std::max(onset ? compute_spare_mw() : 0, is_lasting ? lasting_mw : 0),
         .margin_hz = spread_hz / 2};
     if (now_ > goal.deadline - schedule_.get_settling_count()) {
       return 0;
     }
-    goal.last_shed_index = onset ? goal.deadline - completion_count : 0;
+    goal.last_shed_index = is_lasting ? 0 : goal.deadline - completion_count;
     goal.horizon = goal.deadline + governor_swing_count;
     return estimator_.get_swing_model().compute_recovery_mw(trace_.get_means(),
                                                             now_ - swing_window_count, goal) -

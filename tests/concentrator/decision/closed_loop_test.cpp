@@ -204,6 +204,14 @@ TEST(ClosedLoop, DoesNotTakeTheSwingAfterAReturnOfLoadForADeficit) {
               HoldsPromises());
 }
 
+TEST(ClosedLoop, CrossesABlockOfStuckBreakersInFourRounds) {
+  const Verdict verdict = run_events(
+      "{at_s = 0, type = 'breaker_stuck', relays = 'rank:26-48'},"
+      "{at_s = 1.51, type = 'unit_trip', unit = 'G04'}");
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 700);
+}
+
 TEST(ClosedLoop, LeavesNoUnsafeSurplusAfterMostOfTheInertiaHasTripped) {
   const Verdict verdict = run_events(
       "{at_s = 2.04, type = 'unit_trip', unit = 'G01'},"
