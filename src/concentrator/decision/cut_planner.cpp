@@ -60,8 +60,8 @@ UnreadLoad sum_unread_load(std::span<const LedgerEntry> entries, std::optional<d
   return load;
 }
 
-/// Adjacent ranks can share a cause of failure. Returns the load of the stuck breakers at the end of
-/// the cut, beyond the one that chance explains, because as much again may be stuck after them.
+/// Adjacent ranks can share a cause of failure. Returns the load of the stuck breakers at the end
+/// of the cut, beyond the one that chance explains, because as much again may be stuck after them.
 double sum_stuck_run_mw(std::span<const LedgerEntry> entries) {
   double run_mw = 0;
   bool is_in_run = false;
@@ -153,8 +153,10 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                                    age < final_estimate_count ? bound_sigmas : final_bound_sigmas);
   request.limit_mw = add_tolerance(deficit_mw - sigmas * net.sigma_mw) - (deficit_mw - net.mean_mw);
   // To replace silent load in advance risks an over-shed, and gains only relief or needed time.
-  if (progress.reserved_mw > 0 && progress.reserved_mw < 2 * tolerable_mw &&
-      is_under_shed(request.limit_mw - progress.reserved_mw, net.mean_mw)) {
+  if (progress.reserved_mw > 0 && reservation.is_block_running) {
+    request.limit_mw = net.mean_mw - sigmas * net.sigma_mw;
+  } else if (progress.reserved_mw > 0 && progress.reserved_mw < 2 * tolerable_mw &&
+             is_under_shed(request.limit_mw - progress.reserved_mw, net.mean_mw)) {
     request.limit_mw = std::min(request.limit_mw, net.mean_mw);
   }
   request.limit_mw -=
