@@ -57,9 +57,7 @@ std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,
   }
   planner_.update_incident(estimator_);
   // An island with no machine is dead, and a shed cannot help it.
-  const bool has_machine =
-      estimator_.get_swing_model().get_inertia(estimator_.get_newest_index()) > min_inertia;
-  if (!may_decide || !has_machine || !planner_.is_disturbed(estimator_)) {
+  if (!may_decide || !has_machine() || !planner_.is_disturbed(estimator_)) {
     estimator_.set_unread_load({});
     return std::nullopt;
   }
@@ -71,6 +69,10 @@ std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,
                              (summary->round().rank() < get_round().rank() ||
                               summary->round().order_id() != get_round().order_id());
   return is_superseded ? std::nullopt : summary;
+}
+
+bool IslandMonitor::has_machine() const {
+  return estimator_.get_swing_model().get_inertia(estimator_.get_newest_index()) > min_inertia;
 }
 
 bool IslandMonitor::adopt_round(GridTime now, const wire::IncidentSummary& summary,

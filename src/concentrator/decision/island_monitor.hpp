@@ -43,6 +43,7 @@ class IslandMonitor {
   bool is_disturbed() const {
     return estimator_.has_samples() && planner_.is_disturbed(estimator_);
   }
+  bool has_machine() const;
   bool has_new_loss() const { return planner_.has_new_loss(estimator_); }
   const IslandGrid& get_grid() const { return grid_; }
   const DeficitEstimator& get_estimator() const { return estimator_; }

@@ -8,14 +8,22 @@
 namespace zomara {
 namespace {
 
+constexpr float min_supplied_pu = 0.5F;
+
 /// Each costs an estimator and a part of the summary.
 constexpr std::size_t max_island_count = 8;
 
 /// The rest of a datagram holds the times of the islands and the update that forwards them.
 constexpr std::size_t max_summary_size = max_message_size - 16 * max_island_count - 32;
 
-float get_deviation_hz(const IslandMonitor& island, BusId bus, SampleIndex index) {
-  const FleetFrame* frame = island.get_estimator().get_trace().find_frame(index);
+/// Within an island that has a machine, a missing reading is interpolated.
+float get_deviation_hz(const IslandMonitor& island, BusId bus, const BusFrame& readings) {
+  if (!island.has_machine()) {
+    return readings.voltages_pu[to_index(bus)] > min_supplied_pu
+               ? readings.deviations_hz[to_index(bus)]
+               : NAN;
+  }
+  const FleetFrame* frame = island.get_estimator().get_trace().find_frame(readings.index);
   return frame == nullptr ? NAN : frame->deviations_hz[island.get_grid().find_bus(bus).value()];
 }
 
@@ -86,20 +94,23 @@ void IslandSet::split_island(std::size_t index, const GridSplit& split) {
 }
 
 void IslandSet::join_islands() {
-  const SampleIndex index = frames_.back().buses.index;
-  for (std::size_t line = 0; line < grid_->lines.size(); ++line) {
-    const auto [from_bus, to_bus] =
-        std::pair(grid_->lines[line].from_bus, grid_->lines[line].to_bus);
-    const std::size_t from = find_island(from_bus);
-    const std::size_t to = find_island(to_bus);
-    if (from != to && ties_.add_slip(line, index,
-                                     get_deviation_hz(*monitors_[from], from_bus, index) -
-                                         get_deviation_hz(*monitors_[to], to_bus, index))) {
+  const BusFrame& readings = frames_.back().buses;
+  for (std::size_t index = 0; index < grid_->lines.size(); ++index) {
+    const Line& line = grid_->lines[index];
+    std::unique_ptr<IslandMonitor>& from = monitors_[find_island(line.from_bus)];
+    std::unique_ptr<IslandMonitor>& to = monitors_[find_island(line.to_bus)];
+    if (from != to && ties_.add_slip(index, readings.index,
+                                     get_deviation_hz(*from, line.from_bus, readings) -
+                                         get_deviation_hz(*to, line.to_bus, readings),
+                                     from->has_machine() && to->has_machine())) {
       std::vector<std::size_t> buses;
-      std::ranges::merge(monitors_[from]->get_grid().get_buses(),
-                         monitors_[to]->get_grid().get_buses(), std::back_inserter(buses));
-      monitors_[from] = make_monitor(std::move(buses), *monitors_[from]);
-      monitors_.erase(monitors_.begin() + static_cast<std::ptrdiff_t>(to));
+      std::ranges::merge(from->get_grid().get_buses(), to->get_grid().get_buses(),
+                         std::back_inserter(buses));
+      from = make_monitor(std::move(buses), from->has_machine() ? *from : *to);
+      // The earlier samples do not balance, and what imbalance remains shows in the frequency.
+      from->add_split(readings.index, {});
+      to.reset();
+      std::erase(monitors_, nullptr);
     }
   }
 }

@@ -10,9 +10,13 @@ namespace {
 constexpr double max_angle_deg = 2;
 constexpr int hold_count = count_samples(10s);
 
+/// An island with no machine has a frequency only while another one supplies it.
+constexpr int supplied_hold_count = count_samples(200ms);
+
 }  // namespace
 
-bool RejoinDetector::add_slip(std::size_t line, SampleIndex index, double slip_hz) {
+bool RejoinDetector::add_slip(std::size_t line, SampleIndex index, double slip_hz,
+                              bool has_machines) {
   Tie& tie = ties_[line];
   tie.angle_deg += 360 * slip_hz * to_seconds(sample_period);
   if (index - tie.last_index > ShedSchedule::min_outage_count ||
@@ -20,7 +24,7 @@ bool RejoinDetector::add_slip(std::size_t line, SampleIndex index, double slip_h
     tie = {index};
   }
   tie.last_index = index;
-  return index - tie.first_index >= hold_count;
+  return index - tie.first_index >= (has_machines ? hold_count : supplied_hold_count);
 }
 
 }  // namespace zomara

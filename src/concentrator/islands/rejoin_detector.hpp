@@ -11,8 +11,8 @@ namespace zomara {
 class RejoinDetector {
  public:
   /// `slip_hz` is the difference of the frequencies at the ends of `line`, or NaN. Returns whether
-  /// the line is closed.
-  bool add_slip(std::size_t line, SampleIndex index, double slip_hz);
+  /// the line is closed. `has_machines` means that each island has one.
+  bool add_slip(std::size_t line, SampleIndex index, double slip_hz, bool has_machines);
 
  private:
   struct Tie {

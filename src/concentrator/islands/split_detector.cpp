@@ -141,14 +141,18 @@ std::optional<GridSplit> SplitDetector::find_dead_buses(const DeficitEstimator& 
   for (const int count : dead_counts_) {
     split.sides.push_back(2 * count > min_dead_count ? 1 : 0);
   }
-  const std::vector<bool> has_machine = list_machine_buses(context);
-  for (std::size_t bus = 0; bus < has_machine.size(); ++bus) {
-    if (has_machine[bus] && split.sides[bus] == 1) {
+  // A meter that fails with its bus's input is a step of the balance too.
+  const BalanceSample& reference = get_reference(context.history);
+  for (std::size_t unit = 0; unit < reference.units.size(); ++unit) {
+    const Unit& data = context.grid.units[unit];
+    const bool may_run = context.units.is_online(unit, context.history.back().index) ||
+                         reference.units[unit].meter.is_online == true;
+    if (may_run && data.is_synchronous() && split.sides[to_index(data.bus)] == 1) {
       return std::nullopt;
     }
   }
-  split.deficits = IslandBalance(context, split.sides, get_reference(context.history))
-                       .estimate_deficits(split.onset_index);
+  split.deficits =
+      IslandBalance(context, split.sides, reference).estimate_deficits(split.onset_index);
   const PowerEstimate change = estimator.sum_recent_steps(split.onset_index);
   const double load_mw = split.deficits[1].mean_mw;
   const bool has_load_gone = std::abs(change.mean_mw + load_mw) + error_sigmas * change.sigma_mw <

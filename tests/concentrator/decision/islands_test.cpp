@@ -80,6 +80,15 @@ TEST_P(IslandLoop, DeadIslandOpensNothingAndOffsetsALaterTrip) {
   EXPECT_EQ(island_count, 2);
 }
 
+TEST_P(IslandLoop, DeadIslandRejoinsOnceItIsSupplied) {
+  run_events("peak",
+             "{at_s = 2, type = 'line_trip', line = 'L35'},"
+             "{at_s = 3.5, type = 'line_close', line = 'L35'},"
+             "{at_s = 14, type = 'unit_trip', unit = 'G02'}",
+             25);
+  EXPECT_EQ(island_count, 1);
+}
+
 TEST_P(IslandLoop, OneLineOfTwoIsNoSplit) {
   run_events("night", "{at_s = 2.013, type = 'line_trip', line = 'L08'}");
   EXPECT_EQ(island_count, 1);
