@@ -84,6 +84,7 @@ class DeficitEstimator {
     double output_mw = 0;
     std::vector<std::size_t> remainder_zone;  ///< Where the flows show another step, if they do.
     bool is_explained = false;
+    bool has_right_size = false;
     bool may_hold_onset = false;  ///< The newest sample may be the first of a clearing.
   };
 

@@ -156,7 +156,7 @@ bool DeficitEstimator::merge_reversed_steps() {
   const auto measure_rise_pu = [&](const PowerStep& step) {
     return compute_phasor_changes(history, step.before_index, step.last_index + 1).real().mean();
   };
-  if (newest.kind == Kind::cleared || measure_rise_pu(newest) < 0) {
+  if (newest.kind == Kind::cleared) {
     return false;
   }
   // A loss that came with the fault stays, but the voltage returns. Openings raise it too.
@@ -173,10 +173,15 @@ bool DeficitEstimator::merge_reversed_steps() {
     for (const TrippedUnit& trip : trips_) {
       mw += trip.is_inferred && trip.index == step.first_index ? trip.output.mean_mw : 0;
     }
+    // More than any source gave was a fault, and a unit may have tripped at its clearing.
+    const bool is_unsupplied = step.size.mean_mw > step.supply_mw + step.size.sigma_mw &&
+                               !has_opened &&
+                               std::abs(newest.size.mean_mw) > 3 * newest.size.sigma_mw;
     return newest.first_index - step.first_index <= ShedSchedule::max_fault_count &&
            (step.kind == Kind::located || step.kind == Kind::unlocated) && !step.has_certain_trip &&
            mw > min_upsetting_load_share * swing_model_->get_load_mw() &&
-           (-newest.size.mean_mw > min_reversed_share * mw || is_dip_reversed(step));
+           ((measure_rise_pu(newest) > 0 && -newest.size.mean_mw > min_reversed_share * mw) ||
+            is_dip_reversed(step) || is_unsupplied);
   });
   if (onset == steps_.end() - 1) {
     return false;

@@ -62,7 +62,9 @@ constexpr double certain_fault_log_odds = 8;
 constexpr double max_size_error_share = 0.15;
 constexpr double wrong_size_log_odds = 8;
 
-/// Trips that a surplus mostly cancels have not happened, however well they fit.
+// Trips that leave this share of their output as a surplus have not happened, however well they
+// fit.
+constexpr double max_surplus_share = 0.25;
 constexpr double impossible_log_odds = 1e6;
 
 /// A newest sample with a larger innovation may hold the start of a clearing.
@@ -233,6 +235,10 @@ void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& resi
     }
     const double lowest_mw = std::max(0.0, output.mean_mw - 2 * output.sigma_mw);
     const double fall_mw = drawn_mw - response_mw;
+    // A fault upsets the models around it, so the fall there is unknown.
+    const bool is_at_fault =
+        step.follows_fault && (drawn_mw == residuals.drawn_mva.real().maxCoeff() ||
+                               std::ranges::count(step.candidates, unit) > 0);
     if (before.units[unit].get_mechanical_mw() < get_resolution_mw() && !step.follows_fault &&
         drawn_mw > std::max(get_resolution_mw() / 2, min_absence_sigmas * error_mw) &&
         std::abs(fall_mw) < (1 - min_flow_share) * response_mw) {
@@ -240,7 +246,7 @@ void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& resi
       swing_model_->set_trip(unit, step.first_index);
       fit_steps();
     } else if (output.mean_mw > std::max(get_resolution_mw(), max_return_ratio * dropped_mw) &&
-               fall_mw > min_flow_share * lowest_mw &&
+               (is_at_fault || fall_mw > min_flow_share * lowest_mw) &&
                (drawn_mw > min_candidate_sigmas * error_mw || step.follows_fault)) {
       ranking.emplace(std::abs(drawn_mw) - std::abs(fall_mw - output.mean_mw), unit);
     }
@@ -305,13 +311,16 @@ DeficitEstimator::TripScore DeficitEstimator::score_trips(const PowerStep& step,
   const bool has_remainder =
       trip_count > 0 &&
       size_mw > std::max(max_size_error_share * score.output_mw, get_resolution_mw() / 2);
-  const bool has_wrong_size =
-      has_remainder && (score.remainder_zone.empty() || step.size.mean_mw < 0);
+  // Load elsewhere may drop on the dip of one trip. A surplus beside several is their own error.
+  const bool is_elsewhere =
+      !score.remainder_zone.empty() && (step.size.mean_mw > 0 || trip_count == 1);
+  const bool has_wrong_size = has_remainder && !is_elsewhere;
   const bool is_supplied = step.size.mean_mw < std::max(0.0, step.supply_mw) + step.size.sigma_mw;
+  score.has_right_size = !has_remainder;
   score.is_explained = !has_wrong_size && (is_supplied || !has_remainder) &&
                        flows.unexplained_mw < max_unexplained_share * (score.output_mw + size_mw);
   double prior_log_odds = -further_trip_log_odds * std::max(0, trip_count - 1);
-  if (trip_count > 0 && step.size.mean_mw < -(1 - min_flow_share) * score.output_mw) {
+  if (has_wrong_size && step.size.mean_mw < -max_surplus_share * score.output_mw) {
     prior_log_odds -= impossible_log_odds;
   } else if (has_wrong_size) {
     prior_log_odds -= wrong_size_log_odds;
@@ -345,7 +354,10 @@ bool DeficitEstimator::is_trip_certain(const PowerStep& step, std::uint32_t unit
   const SampleIndex age = get_newest_index() - step.last_index;
   const double zone_log_odds = best.zone_log_odds - running.zone_log_odds;
   if (step.follows_fault) {
-    return best.is_explained && age >= flow_count && zone_log_odds > certain_log_odds &&
+    // Upset models leave flows unexplained at other stations, which clear evidence here outweighs.
+    const bool is_clear = best.has_right_size && zone_log_odds > 2 * certain_log_odds;
+    return (best.is_explained || is_clear) && age >= flow_count &&
+           zone_log_odds > certain_log_odds &&
            best.log_odds - running.log_odds > certain_fault_log_odds;
   }
   // A silent station, or one with other machines, shows little of this one. A fault at a silent
