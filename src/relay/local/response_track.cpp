@@ -12,6 +12,10 @@ constexpr float max_size_score = 2.5;
 /// plant, and a source with a wide response would otherwise lose to a neighbour with a narrow one.
 constexpr float factor_sigma = 0.85F;
 
+/// Voltage relief multiplies a response, and the factors only add to it. So a size that no
+/// telemetry gives has this further error, which all buses share.
+constexpr double nonlinear_size_share = 0.06;
+
 // Breakers open at any time within a sample, and their spread differs from the simulated one.
 constexpr float delay_sigma = 0.5F;
 constexpr float spread_sigma = 0.2F;
@@ -225,15 +229,17 @@ LossExplanation ResponseTrack::describe_loss() const {
   const TrackState::Vector loadings = get_shape_loadings(surplus);
   const float surplus_variance = std::max(0.0F, loadings.dot(state.compute_covariances(loadings))) +
                                  square(surplus.residual.get_value());
-  return {.unit = source_->unit,
-          .onset_index = onset_index_,
-          .size = size,
-          .surplus = {size.mean_mw *
-                          (compute_mean(surplus, size_score_) + loadings.dot(state.get_mean())),
-                      size.mean_mw * std::sqrt(surplus_variance)},
-          .shed_share = outcome_ == EventOutcome::answered ? std::max(0.0F, get_step_share()) : 0,
-          .shed_index = steps_[0].index,
-          .has_fault = baseline_.has_fault()};
+  return {
+      .unit = source_->unit,
+      .onset_index = onset_index_,
+      .size = {size.mean_mw,
+               std::hypot(size.sigma_mw, source_->unit ? 0 : nonlinear_size_share * size.mean_mw)},
+      .surplus = {size.mean_mw *
+                      (compute_mean(surplus, size_score_) + loadings.dot(state.get_mean())),
+                  size.mean_mw * std::sqrt(surplus_variance)},
+      .shed_share = outcome_ == EventOutcome::answered ? std::max(0.0F, get_step_share()) : 0,
+      .shed_index = steps_[0].index,
+      .has_fault = baseline_.has_fault()};
 }
 
 }  // namespace zomara
