@@ -35,7 +35,6 @@ ImportResult write_grid(PowerFlowCase source, const std::filesystem::path& outpu
   if (exists(output_directory) && !is_empty(output_directory)) {
     throw InputError("{}: the output directory must be empty", output_directory.string());
   }
-  keep_main_island(source, notes);
   merge_series_capacitors(source, notes);
   const std::map<std::string, std::string> files = format_files(source, options, notes);
   create_directories(output_directory);
@@ -63,8 +62,9 @@ ImportResult import_matpower(const std::filesystem::path& case_path,
                              const std::filesystem::path& output_directory,
                              const ImportOptions& options) {
   ImportNotes notes;
-  return write_grid(parse_matpower_case(read_file(case_path), case_path.string(), notes),
-                    output_directory, options, notes);
+  PowerFlowCase source = parse_matpower_case(read_file(case_path), case_path.string(), notes);
+  keep_main_island(source, notes);
+  return write_grid(std::move(source), output_directory, options, notes);
 }
 
 ImportResult import_psse(const std::filesystem::path& raw_path,
@@ -73,6 +73,8 @@ ImportResult import_psse(const std::filesystem::path& raw_path,
                          const ImportOptions& options) {
   ImportNotes notes;
   PowerFlowCase source = parse_psse_raw(read_file(raw_path), raw_path.string(), notes);
+  // A case over the limits is refused before its governors are fitted, which takes seconds.
+  keep_main_island(source, notes);
   if (!dyr_path.empty()) {
     apply_psse_dyr(read_file(dyr_path), dyr_path.string(), source, notes);
   }

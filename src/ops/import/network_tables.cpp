@@ -87,6 +87,10 @@ void keep_main_island(PowerFlowCase& source, ImportNotes& notes) {
       source.generators.emplace_back(generator).bus = *bus;
     }
   }
+  if (source.generators.empty() || source.generators.size() > max_unit_count) {
+    throw InputError("{}: the main island must have 1 to {} generators, got {}", source.file_name,
+                     max_unit_count, source.generators.size());
+  }
   for (CaseBranch& branch : std::exchange(source.branches, {})) {
     const auto from_bus = new_indexes[branch.from_bus];
     const auto to_bus = new_indexes[branch.to_bus];

@@ -37,6 +37,8 @@ struct CaseDynamics {
   bool has_stabilizer = false;
   MachineData machine;
   std::optional<CaseGovernor> governor;
+  /// The inertia and damping are then unset, and the reactances typical and on the unit's rating.
+  bool has_unknown_machine = false;
 };
 
 struct CaseGenerator {

@@ -41,13 +41,21 @@ DynamicModel identify_model(PsseRecord record) {
   }
   name = boost::to_upper_copy(std::string(record.get_text(4)));
   ModelLayout layout = get_model_layout(name);
-  layout.parameters = "";
-  const std::map<std::string_view, ModelKind> kinds = {
-      {"3", ModelKind::stabilizer}, {"4", ModelKind::exciter}, {"5", ModelKind::governor}};
-  if (const auto match = kinds.find(record.get_text(5)); match != kinds.end()) {
+  // PSS/E's own library names its user-written models with this suffix.
+  if (!name.ends_with("U1")) {
+    layout.parameters = "";
+  }
+  const std::map<std::string_view, ModelKind> kinds = {{"1", ModelKind::machine},
+                                                       {"3", ModelKind::stabilizer},
+                                                       {"4", ModelKind::exciter},
+                                                       {"5", ModelKind::governor},
+                                                       {"101", ModelKind::inverter}};
+  if (const auto match = kinds.find(record.get_text(5));
+      match != kinds.end() && layout.kind != ModelKind::inverter) {
     layout.kind = match->second;
   }
-  return {std::move(record), std::move(name), layout};
+  // The name, the kind, the type and four counts precede the parameters.
+  return {std::move(record), std::move(name), layout, 11};
 }
 
 void add_model(DynamicModel model, const std::string& unit_name, UnitModels& models) {
@@ -75,13 +83,13 @@ void apply_models(const UnitModels& models, CaseGenerator& generator, ImportNote
     return;
   }
   const DynamicModel* machine = find_model(ModelKind::machine);
-  if (machine == nullptr || !machine->is_converted()) {
-    if (machine != nullptr) {
-      notes.add_note(fmt::format("{} is not converted", machine->name), generator.name);
-    }
+  if (machine == nullptr) {
     return;
   }
-  generator.fuel.clear();
+  // A vendor's model of an inverter can have the kind of a machine.
+  if (machine->is_converted()) {
+    generator.fuel.clear();
+  }
   CaseDynamics& dynamics = generator.dynamics.emplace(convert_machine(*machine, generator, notes));
   dynamics.has_stabilizer = find_model(ModelKind::stabilizer) != nullptr;
   if (const DynamicModel* exciter = find_model(ModelKind::exciter)) {
@@ -118,7 +126,7 @@ void apply_psse_dyr(std::string_view text, const std::string& file_name, PowerFl
       add_model(std::move(model), unit_name, unit->second);
       has_match = true;
     } else {
-      notes.add_note("Models of generators that the RAW file lacks are omitted",
+      notes.add_note("Models of generators that the main island lacks are omitted",
                      fmt::format("{} of {}", model.name, unit_name));
     }
   }

@@ -10,6 +10,8 @@ namespace {
 using enum ModelKind;
 
 constexpr std::string_view round_rotor = " TD1 TD2 TQ1 TQ2 H D XD XQ XD1 XQ1 X2 XL ";
+/// The plant has one subtransient reactance, which is that of the d axis.
+constexpr std::string_view subtransient_saliency = " TD1 TD2 TQ1 TQ2 H D XD XQ XD1 XQ1 X2 XQ2 XL ";
 constexpr std::string_view salient_pole = " TD1 TD2 TQ2 H D XD XQ XD1 X2 XL ";
 constexpr std::string_view simplified_exciter = " TA/TB TB KA TA VRMIN VRMAX ";
 constexpr std::string_view early_dc_exciter = " TR KA TA VRMAX VRMIN KE TE KF TF ";
@@ -19,6 +21,8 @@ constexpr std::string_view ac_exciter = " TR TB TC KA TA VRMAX VRMIN TE KF TF KC
 constexpr std::array layouts = std::to_array<ModelLayout>({
     {"GENROU", machine, round_rotor},
     {"GENROE", machine, round_rotor},
+    {"GENTPJ1", machine, subtransient_saliency},
+    {"GENTPJU1", machine, subtransient_saliency},
     {"GENSAL", machine, salient_pole, "hy"},
     {"GENSAE", machine, salient_pole, "hy"},
     {"GENCLS", machine, " H D "},
@@ -60,7 +64,13 @@ constexpr std::array prefixes = std::to_array<ModelLayout>({
     {"CBEST", inverter, "", "ba"},
     {"PV", inverter, "", "pv"},
     {"REECB", inverter, "", "pv"},
+    {"DERA", inverter, "", "pv"},
     {"REGC", inverter},
+    {"REGF", inverter},
+    // Models of loads and DC lines, whose names begin like those of exciters.
+    {"ACMT", other},
+    {"DCTC", other},
+    {"EXTL", other},
     {"WT", inverter, "", "wt"},
     {"IEEEST", stabilizer},
     {"IEE2ST", stabilizer},
@@ -124,6 +134,41 @@ void reduce_exciter_loop(const DynamicModel& model, MachineData& data) {
   }
 }
 
+CaseDynamics read_machine(const DynamicModel& model, const CaseGenerator& generator,
+                          ImportNotes& notes) {
+  CaseDynamics dynamics{model.get_parameter("H"), model.get_parameter("D")};
+  MachineData& data = dynamics.machine;
+  const double source_pu = generator.source_reactance_pu;
+  data.subtransient_pu = model.get_parameter("X2", source_pu);
+  data.d_axis = {model.get_parameter("XD", source_pu), model.get_parameter("XD1", source_pu),
+                 model.get_parameter("TD1", data.d_axis.transient_time_s),
+                 model.get_parameter("TD2", data.d_axis.subtransient_time_s)};
+  data.q_axis = {model.get_parameter("XQ", source_pu),
+                 model.get_parameter("XQ1", model.get_parameter("XQ", source_pu)),
+                 model.get_parameter("TQ1", data.q_axis.transient_time_s),
+                 model.get_parameter("TQ2", data.q_axis.subtransient_time_s)};
+  data.leakage_pu = model.get_parameter("XL", source_pu / 2);
+  data.transformer_pu = generator.transformer_pu;
+  // GENTPJ marks a salient-pole machine by a T'qo of 0.
+  if (data.q_axis.transient_time_s == 0) {
+    data.q_axis.transient_pu = data.q_axis.synchronous_pu;
+    data.q_axis.transient_time_s = MachineData().q_axis.transient_time_s;
+  }
+  if (model.get_parameter("XQ2", data.subtransient_pu) != data.subtransient_pu) {
+    notes.add_note("Both axes have the subtransient reactance of the d axis", generator.name);
+  }
+  if (model.name == "GENCLS") {
+    notes.add_note("Every reactance of a classical machine is ZX", generator.name);
+  } else {
+    notes.add_note("Machines have no saturation and no stator resistance");
+  }
+  if (dynamics.inertia_h_s == 0) {
+    dynamics.inertia_h_s = inertia_range.maximum;
+    notes.add_note("An infinite bus, with an H of 0, has an H of 100 s", generator.name);
+  }
+  return dynamics;
+}
+
 }  // namespace
 
 ModelLayout get_model_layout(std::string_view name) {
@@ -141,34 +186,22 @@ double DynamicModel::get_parameter(std::string_view parameter, double default_va
   if (offset == std::string_view::npos) {
     return default_value;
   }
-  // The bus, the model's name and the machine's identifier come first.
-  return record.get_number(4 + std::ranges::count(layout.parameters.substr(0, offset), ' '),
-                           fmt::format("{} of {}", parameter, name));
+  return record.get_number(
+      first_parameter_column + std::ranges::count(layout.parameters.substr(0, offset), ' '),
+      fmt::format("{} of {}", parameter, name));
 }
 
 CaseDynamics convert_machine(const DynamicModel& model, const CaseGenerator& generator,
                              ImportNotes& notes) {
-  CaseDynamics dynamics{model.get_parameter("H"), model.get_parameter("D")};
+  CaseDynamics dynamics{.has_unknown_machine = true};
   MachineData& data = dynamics.machine;
-  const double source_pu = generator.source_reactance_pu;
-  data.subtransient_pu = model.get_parameter("X2", source_pu);
-  data.d_axis = {model.get_parameter("XD", source_pu), model.get_parameter("XD1", source_pu),
-                 model.get_parameter("TD1", data.d_axis.transient_time_s),
-                 model.get_parameter("TD2", data.d_axis.subtransient_time_s)};
-  data.q_axis = {model.get_parameter("XQ", source_pu),
-                 model.get_parameter("XQ1", model.get_parameter("XQ", source_pu)),
-                 model.get_parameter("TQ1", data.q_axis.transient_time_s),
-                 model.get_parameter("TQ2", data.q_axis.subtransient_time_s)};
-  data.leakage_pu = model.get_parameter("XL", source_pu / 2);
-  data.transformer_pu = generator.transformer_pu;
-  if (model.name == "GENCLS") {
-    notes.add_note("Every reactance of a classical machine is ZX", generator.name);
+  if (model.is_converted()) {
+    dynamics = read_machine(model, generator, notes);
   } else {
-    notes.add_note("Machines have no saturation and no stator resistance");
-  }
-  if (dynamics.inertia_h_s == 0) {
-    dynamics.inertia_h_s = inertia_range.maximum;
-    notes.add_note("An infinite bus, with an H of 0, has an H of 100 s", generator.name);
+    data.transformer_pu = generator.transformer_pu;
+    notes.add_note(
+        fmt::format("{} is not converted, so the inertia and reactances are typical", model.name),
+        generator.name);
   }
   // With no exciter, the field voltage is constant.
   data.exciter_gain = 1;

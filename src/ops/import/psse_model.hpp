@@ -26,6 +26,8 @@ struct DynamicModel {
   PsseRecord record;
   std::string name;
   ModelLayout layout;
+  /// The bus, the model's name and the machine's identifier come first.
+  std::size_t first_parameter_column = 4;
 
   bool is_converted() const { return !layout.parameters.empty(); }
 
@@ -33,6 +35,7 @@ struct DynamicModel {
   double get_parameter(std::string_view parameter, double default_value = 0) const;
 };
 
+/// The result has no exciter and no governor.
 CaseDynamics convert_machine(const DynamicModel& model, const CaseGenerator& generator,
                              ImportNotes& notes);
 void convert_exciter(const DynamicModel& model, const CaseGenerator& generator, MachineData& data,

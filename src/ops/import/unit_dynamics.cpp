@@ -63,8 +63,14 @@ void apply_case_dynamics(const CaseDynamics& dynamics, double base_mva, Unit& un
     notes.add_note("rating_mva is raised to hold the inertia of an equivalent machine", unit.name);
   }
   const double scale = unit.rating_mva / base_mva;
-  unit.inertia_h_s =
-      limiter.limit_value("inertia_h_s", dynamics.inertia_h_s / scale, inertia_range);
+  unit.machine = dynamics.machine;
+  if (dynamics.has_unknown_machine) {
+    unit.machine.transformer_pu *= scale;
+  } else {
+    unit.inertia_h_s =
+        limiter.limit_value("inertia_h_s", dynamics.inertia_h_s / scale, inertia_range);
+    scale_reactances(scale, unit.machine);
+  }
   const double damping_pu =
       limiter.limit_value("damping_pu", dynamics.damping_pu / scale, damping_range);
   if (damping_pu > 0) {
@@ -73,17 +79,19 @@ void apply_case_dynamics(const CaseDynamics& dynamics, double base_mva, Unit& un
   if (dynamics.has_stabilizer) {
     notes.add_note("A stabilizer is replaced by a typical damping_pu", unit.name);
   }
-  unit.damping_pu = damping_pu + (dynamics.has_stabilizer ? unit.damping_pu : 0);
+  const bool has_typical_damping = dynamics.has_stabilizer || dynamics.has_unknown_machine;
+  unit.damping_pu = damping_pu + (has_typical_damping ? unit.damping_pu : 0);
   unit.damping_pu = std::min(unit.damping_pu, damping_range.maximum);
-  unit.machine = dynamics.machine;
-  scale_reactances(scale, unit.machine);
   limiter.limit_machine(unit.machine);
   const std::optional<CaseGovernor>& governor = dynamics.governor;
   if (unit.max_mw == 0 || (governor && governor->has_unknown_model)) {
     return;
   }
   if (!governor || governor->gain_pu == 0) {
-    notes.add_note("Machines with no governor have no primary response", unit.name);
+    notes.add_note(governor
+                       ? "Governors that add no power in the first seconds give no primary response"
+                       : "Machines with no governor have no primary response",
+                   unit.name);
     unit.primary_response_mw = 0;
     return;
   }

@@ -192,10 +192,6 @@ bool is_terminal_bus(const PowerFlowCase& source, std::size_t bus) {
 
 std::vector<ImportedUnit> list_units(const PowerFlowCase& source, const ImportOptions& options,
                                      ImportNotes& notes) {
-  if (source.generators.size() > max_unit_count) {
-    throw InputError("{}: the case has {} generators, which exceeds the limit of {}",
-                     source.file_name, source.generators.size(), max_unit_count);
-  }
   std::vector<ImportedUnit> units;
   units.reserve(source.generators.size());
   for (const CaseGenerator& generator : source.generators) {

@@ -100,6 +100,61 @@ TEST_F(PsseImport, UnknownControlsAreTypicalAndNotAbsent) {
   EXPECT_THAT(notes, HasSubstr("ESAC8B is not converted, so the exciter is typical: G101-1."));
 }
 
+TEST_F(PsseImport, ReadsGentpjAsALibraryModelAndAsAUserModel) {
+  const std::string original = dyr;
+  for (const char* model : {"'GENTPJ1' 1", "'USRMDL' 1 'GENTPJU1' 1 1 0 16 6 1"}) {
+    dyr = original;
+    replace_text(dyr, "'GENROU' 1", model);
+    replace_text(dyr, "0.22 0.15 0.1 0.4 /", "0.22 0.24 0.15 0.1 0.4 0.05 /");
+    const Unit unit = import_case().units.at(0);
+    EXPECT_EQ(unit.inertia_h_s, 4) << model;
+    EXPECT_EQ(unit.machine.subtransient_pu, 0.22) << model;
+    EXPECT_EQ(unit.machine.leakage_pu, 0.15) << model;
+    EXPECT_THAT(notes, HasSubstr("subtransient reactance of the d axis: G101-1."));
+  }
+  replace_text(dyr, "7.0 0.04 0.6 0.06", "7.0 0.04 0 0.06");
+  EXPECT_EQ(import_case().units.at(0).machine.q_axis.transient_pu, 1.8);
+}
+
+TEST_F(PsseImport, UnknownMachineKeepsItsControls) {
+  const Unit expected = import_case().units.at(0);
+  replace_text(dyr, "101 'GENROU' 1", "101 'GENQEC' 1");
+  replace_text(dyr, "105 'GENCLS' 1", "105 'USRMDL' 1 'OURGEN' 1 1 0 2 1 1");
+  const Grid grid = import_case();
+  EXPECT_EQ(grid.units.at(0).inertia_h_s, 3.4);
+  EXPECT_EQ(grid.units.at(0).droop_pu, expected.droop_pu);
+  EXPECT_EQ(grid.units.at(0).turbine_time_s, expected.turbine_time_s);
+  EXPECT_EQ(grid.units.at(0).machine.exciter_gain, 150);
+  EXPECT_EQ(grid.units.at(3).primary_response_mw, 0);
+  EXPECT_THAT(notes, HasSubstr("GENQEC is not converted, so the inertia and reactances are"));
+}
+
+TEST_F(PsseImport, InverterModelsAddNoInertia) {
+  const std::string original = dyr;
+  for (const char* model : {"'DERA1' 1", "'REGFMA1' 1", "'USRMDL' 1 'VENDOR' 101 1 0 2 1 1",
+                            "'USRMDL' 1 'REGCAU1' 1 1 0 2 1 1"}) {
+    dyr = original;
+    replace_text(dyr, "105 'GENCLS' 1", std::string("105 ") + model);
+    EXPECT_EQ(import_case().units.at(3).inertia_h_s, 0) << model;
+  }
+}
+
+TEST_F(PsseImport, LoadAndDcModelsAreNotExciters) {
+  dyr += "101 'EXTLBL' 1 0.1 0.1 /\n101 'ACMTBL' 1 0.1 /\n'LINK' 'DCTC1T' 1 0.1 /\n";
+  EXPECT_EQ(import_case().units.at(0).machine.exciter_gain, 150);
+  EXPECT_THAT(notes, HasSubstr("The model EXTLBL is omitted"));
+}
+
+TEST_F(PsseImport, RefusesTooManyGeneratorsBeforeItReadsTheirModels) {
+  std::string generators;
+  for (std::size_t index = 0; index < max_unit_count; ++index) {
+    generators += "101,'X" + std::to_string(index) + "',1\n";
+  }
+  raw.insert(raw.find('\n', raw.find("BEGIN GENERATOR")) + 1, generators);
+  dyr = "'";
+  EXPECT_INPUT_ERROR(import_case(), "the main island must have 1 to 500 generators, got 50");
+}
+
 TEST_F(PsseImport, EquivalentMachineKeepsItsInertiaAndDamping) {
   replace_text(dyr, "105 'GENCLS' 1  2.0 0.0", "105 'GENCLS' 1  400 40");
   const Unit unit = import_case().units.at(3);
