@@ -57,7 +57,7 @@ std::string format_unlisted_load(const CaseBus& bus, double listed_mw, ImportNot
   }
   if (unlisted_mw < 0 && listed_mw != 0) {
     notes.add_note("Listed feeders exceed the case's load; all loads scale to the generation",
-                   bus.get_name());
+                   fmt::format("{} {:.1f} for {:.1f} MW", bus.get_name(), listed_mw, bus.load_mw));
     return "";
   }
   notes.add_note("Load that the feeder list omits is a feeder that is not sheddable",

@@ -13,6 +13,13 @@ namespace {
 
 using UnitModels = std::map<ModelKind, DynamicModel>;
 
+/// Returns whether `line` begins with a bus number and the name of a generator's model.
+bool is_record_start(const PsseRecord& line) {
+  const std::string name = boost::to_upper_copy(std::string(line.get_text(2)));
+  return line.get_text(1).find_first_not_of("0123456789") == std::string_view::npos &&
+         (name == "USRMDL" || get_model_layout(name).kind != ModelKind::other);
+}
+
 /// A record may span lines, and ends at a slash.
 std::vector<PsseRecord> read_records(std::string_view text, const std::string& file_name) {
   PsseLineReader reader(text, file_name);
@@ -20,6 +27,10 @@ std::vector<PsseRecord> read_records(std::string_view text, const std::string& f
   while (std::optional<PsseRecord> line = reader.read_line()) {
     if (!records.empty() && !records.back().has_slash) {
       PsseRecord& record = records.back();
+      // The next model would otherwise be lost among this one's unused parameters.
+      if (record.fields.size() >= 4 && is_record_start(*line)) {
+        record.throw_error(fmt::format("the record has no closing / before line {}", line->line));
+      }
       record.fields.insert(record.fields.end(), line->fields.begin(), line->fields.end());
       record.has_slash = line->has_slash;
     } else if (!line->fields.empty()) {

@@ -134,6 +134,16 @@ void reduce_exciter_loop(const DynamicModel& model, MachineData& data) {
   }
 }
 
+/// Returns the gain of ESST4B from its regulator to the field, whose voltage KG feeds back.
+double compute_field_loop_gain(const DynamicModel& model) {
+  const double forward_gain = model.get_parameter("KP") * model.get_parameter("KPM");
+  const double feedback_gain = model.get_parameter("KG");
+  if (feedback_gain <= 0) {
+    return forward_gain;
+  }
+  return 1 / (feedback_gain + (model.get_parameter("KIM") > 0 ? 0 : 1 / forward_gain));
+}
+
 CaseDynamics read_machine(const DynamicModel& model, const CaseGenerator& generator,
                           ImportNotes& notes) {
   CaseDynamics dynamics{model.get_parameter("H"), model.get_parameter("D")};
@@ -223,8 +233,10 @@ void convert_exciter(const DynamicModel& model, const CaseGenerator& generator, 
   }
   if (model.name == "ESST4B") {
     // An integrator is a long lag with a high gain.
-    const double source_gain = model.get_parameter("KP") * model.get_parameter("KPM");
-    const double integral_gain = std::max(model.get_parameter("KIR"), 1e-3);
+    const double source_gain = compute_field_loop_gain(model);
+    // With no integrator the lead equals the lag, which leaves the proportional gain.
+    const double integral_gain = std::max(
+        {model.get_parameter("KIR"), model.get_parameter("KPR") / max_exciter_lag_s, 1e-3});
     data.exciter_gain = source_gain * integral_gain * max_exciter_lag_s;
     data.exciter_lead_s = model.get_parameter("KPR") / integral_gain;
     data.exciter_lag_s = max_exciter_lag_s;
@@ -235,8 +247,8 @@ void convert_exciter(const DynamicModel& model, const CaseGenerator& generator, 
   // Lowering the gain and the lag together keeps the transient gain.
   const double excess = std::max({1.0, *data.exciter_gain / exciter_gain_range.maximum,
                                   data.exciter_lag_s / max_exciter_lag_s});
-  *data.exciter_gain /= excess;
-  data.exciter_lag_s /= excess;
+  data.exciter_gain = std::min(*data.exciter_gain / excess, exciter_gain_range.maximum);
+  data.exciter_lag_s = std::min(data.exciter_lag_s / excess, max_exciter_lag_s);
   // The limits of a rotating exciter's regulator are not those of the field.
   if (model.get_parameter("TE") == 0) {
     data.field_min_pu = model.get_parameter("VRMIN", typical.field_min_pu);

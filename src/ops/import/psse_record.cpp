@@ -78,12 +78,17 @@ void PsseRecord::throw_error(std::string_view cause) const {
 }
 
 PsseLineReader::PsseLineReader(std::string_view text, std::string_view file_name)
-    : text_(text.substr(text.starts_with("\xEF\xBB\xBF") ? 3 : 0)), file_name_(file_name) {}
+    : text_(text.substr(text.starts_with("\xEF\xBB\xBF") ? 3 : 0)), file_name_(file_name) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw InputError("{}: the file is binary or UTF-16; save it as ANSI or UTF-8 text", file_name);
+  }
+}
 
 std::optional<std::string_view> PsseLineReader::take_line() {
   while (!text_.empty()) {
-    const std::string_view line = text_.substr(0, text_.find('\n'));
-    text_.remove_prefix(std::min(text_.size(), line.size() + 1));
+    const std::string_view line = text_.substr(0, text_.find_first_of("\r\n"));
+    text_.remove_prefix(line.size());
+    text_.remove_prefix(text_.starts_with("\r\n") ? 2 : std::min<std::size_t>(text_.size(), 1));
     ++line_;
     if (!trim_blanks(line).starts_with("@!")) {
       return line;

@@ -90,6 +90,26 @@ TEST_F(PsseImport, ReadsEachExcitersParameters) {
   }
 }
 
+TEST_F(PsseImport, Esst4bKeepsItsTransientGainWithNoIntegratorOrWithAFieldLoop) {
+  const std::string original = dyr;
+  for (const char* model :
+       {"'ESST4B' 1 0 4 0 1 -1 0.02 1 0 1 -1 0 5", "'ESST4B' 1 0 20 20 1 -1 0.02 0 15 1 -1 1 5",
+        "'ESST4B' 1 0 25 5 1 -1 0.02 1 0 1 -1 1 4"}) {
+    dyr = original;
+    replace_text(dyr, simple_exciter, model);
+    EXPECT_NEAR(compute_transient_gain(import_case().units.at(0).machine), 20, 0.01) << model;
+  }
+}
+
+TEST_F(PsseImport, CarriageReturnEndsALine) {
+  import_case();
+  const std::string expected = read_grid_files();
+  replace_text(raw, "\n", "\r");
+  replace_text(dyr, "\n", "\r");
+  import_case();
+  EXPECT_EQ(read_grid_files(), expected);
+}
+
 TEST_F(PsseImport, UnknownControlsAreTypicalAndNotAbsent) {
   replace_text(dyr, steam_governor, "'USRMDL' 1 'OURGOV' 5 0 0 1 1 1 0.3");
   replace_text(dyr, simple_exciter, "'ESAC8B' 1 0 1");
@@ -167,11 +187,14 @@ TEST_F(PsseImport, RefusesABadDyrFile) {
   for (const auto& [old_text, new_text, message] :
        {std::tuple("0.22 0.15 0.1 0.4 /", "/", "case.dyr line 2: X2 of GENROU (field 14)"),
         {"103 'EXST1' H", "101 'EXST1' 1", "line 7: G101-1 already has the model SEXS from line 4"},
+        {"4.5 / a comment", "4.5", "line 4: the record has no closing / before line 5"},
         {"999 'GENCLS' 1  2.0 0.0 /", "999", "line 12: the record has no closing /"}}) {
     dyr = original;
     replace_text(dyr, old_text, new_text);
     EXPECT_INPUT_ERROR(import_case(), message);
   }
+  dyr = std::string("\xFF\xFE/\0", 4);
+  EXPECT_INPUT_ERROR(import_case(), "case.dyr: the file is binary or UTF-16");
   dyr = "999 'GENCLS' 1 2 0 /";
   EXPECT_INPUT_ERROR(import_case(), "no record is a model of a generator");
 }

@@ -128,6 +128,11 @@ TEST_F(FeederListImport, FindsBusesByNumberOrNameAndKeepsTheUnlistedLoad) {
   EXPECT_THAT(notes, HasSubstr("not sheddable: B102 30.0 MW, B103 30.0 MW, B105 5.0 MW."));
 }
 
+TEST_F(FeederListImport, StatesByHowMuchTheListExceedsTheCase) {
+  import_list("A;102;400;1;home;2;yes\n");
+  EXPECT_THAT(notes, HasSubstr("B102 400.0 for 60.0 MW"));
+}
+
 TEST_F(FeederListImport, NamesTheLineOfABadRow) {
   EXPECT_INPUT_ERROR(import_list("A;mill;1;1;home;2;yes\n"),
                      "list.csv line 3: substation \"mill\" could be B104 or B105");
