@@ -62,3 +62,22 @@ counter interrogation were refused. Opening events arrived 0.3 s after their tim
 **Fuzzing.** libFuzzer with ASan and UBSan ran 358,000 inputs through the station in 5 minutes, and found nothing.
 
 **Tests.** `iec104_test` (with tshark), `Iec104DeploymentTest`, the fuzz target `iec104`, and `Iec104RealTime.ScapyMaster`, which takes 15 s.
+
+## A second engineer's trial
+
+From the manual alone, on real processes with simulated devices, and with IEC 104 as the only source of telemetry.
+
+- **The commissioning example failed.** `apply` waited 30 s for a restarted coordinator to see a leader. None leads before the first telemetry,
+  and this revision is what admits the telemetry. Before the first table, a coordinator is now in service without a leader; `apply` takes 8 s for three.
+  `Iec104RealTime.Commissioning` reads the example from the manual.
+- **A line stayed open for ever.** A scan repeats the stored open lines that its master has not written. Those include lines that only GOOSE shows open,
+  so the scan turned them into SCADA's own report, which outlived the reclosing. The store now marks them. Subtracting the devices' present reports
+  would not do, because a line can close while every coordinator restarts.
+- **A restart lost an alarm's first raising.** An alarm that spreads within 10 s stays one record, whose time moves. The replay now also reads the record's first time.
+  The raisings in between are merged on purpose, so that an intermittent condition cannot fill the history.
+
+Four masters then had all 21 openings and closings of the log, with its times, after a trip beside three busy processes, a kill of the leader 0.25 s later,
+a pause of 5 s, and a kill of every coordinator. One of them changed coordinator every 0.2 s, and one first connected at the end.
+
+The remaining ways to lose an event were accepted. A queue holds over twice the log's capacity, and its overflow is counted. An archive keeps the
+entry in its file. A late alarm needs a store outage of over a minute and then a restart before delivery, and its state is still sent. `KnownIssueIec104` has the last two, and the merged raisings.

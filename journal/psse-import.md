@@ -36,3 +36,17 @@ The nadir in mHz after a trip with no shed, by the method of [the manual](../doc
   and raised it from 13 to 38 for another. The voltage schedule and the missing stabilizers are the likely causes; neither was isolated.
 - ANDES did not solve the Nordic 44 power flow, nor two large WECC trips, so those have no comparison.
 - Of 600 files with random fields replaced, none crashed or hung the import.
+
+## A second engineer's trial
+
+Public cases that the importer had not seen (ACTIVSg2000, two 240-bus WECC cases, Nordic 44 and about 130 RAW files), and damaged copies of one.
+
+| Input | Before | Now |
+|---|---|---|
+| A record with no closing slash, or CR line ends | The following models were lost without a message | An error with both lines; CR ends a line |
+| GENTPJ1, or another unconverted machine | The unit's exciter and governor were discarded too | GENTPJ is converted; others keep their controls |
+| DERA1, or a vendor's inverter | A steam unit with inertia | An inverter |
+| ESST4B with no `KIR`, or with `KG` | A wrong transient gain | The gain of the closed field loop |
+| ACTIVSg2000, over the limit of buses | Refused after 5.7 s of fitting | Refused in 0.1 s |
+
+Its part with 786 buses and 248 units imports in 3.4 s. GENTPJ's parameter order was checked against two other readers, and no real file.

@@ -163,7 +163,9 @@ class CoordinatorDaemon {
       const CoordinatorStatus status = coordinator_.get_status(now);
       forwarder_.set_leader(now.monotonic,
                             status.is_synchronized ? status.leader_index : std::nullopt);
-      if (status.is_synchronized && status.leader_index &&
+      // No coordinator leads before the first telemetry, whose source may need a new revision.
+      const bool is_before_first_table = coordinator_.get_state().tables.rows.empty();
+      if (status.is_synchronized && (status.leader_index || is_before_first_table) &&
           coordinator_.get_fleet().is_current(now.grid)) {
         announce_ready();
       }

@@ -81,6 +81,10 @@ void EventSource::read_alarms(const CommittedState& state, GridTime since,
           transitions[{*index, time}] = is_active;
         }
       };
+      // Raisings in quick succession share a record, which keeps only the first and the last.
+      if (record.first_raised_ns() != 0) {
+        add_transition(to_grid_time(record.first_raised_ns()), true);
+      }
       add_transition(to_grid_time(record.raised_ns()), true);
       if (record.cleared_ns() != 0) {
         add_transition(to_grid_time(std::max(record.cleared_ns(), record.raised_ns() + 1)), false);

@@ -145,9 +145,11 @@ Snapshot SnapshotSource::take_snapshot(Now now, const api::SystemSummary& summar
   Snapshot snapshot{.now = now};
   ValueWriter(coordinator_, summary, points_, snapshot).write_values();
   add_events(snapshot);
-  const LineIndexes open_lines =
-      find_lines(points_.get_grid(), coordinator_.get_state().settings.open_lines());
-  snapshot.open_lines.insert(open_lines.begin(), open_lines.end());
+  // A scan repeats these lines, so one that only a device shows open would stay open for ever.
+  const stored::Settings& settings = coordinator_.get_state().settings;
+  std::ranges::set_difference(find_lines(points_.get_grid(), settings.open_lines()),
+                              find_lines(points_.get_grid(), settings.device_open_lines()),
+                              std::inserter(snapshot.open_lines, snapshot.open_lines.end()));
   return snapshot;
 }
 

@@ -44,12 +44,17 @@ void add_inertia(const Observations& node, WriteBatch& batch) {
 /// A leader that missed the newest telemetry keeps the stored line status.
 void add_open_lines(GridTime now, const Observations& node, WriteBatch& batch) {
   const Grid& grid = *node.config.grid;
+  LineIndexes device_lines;
+  std::ranges::set_difference(node.devices.list_open_lines(now), node.open_lines,
+                              std::back_inserter(device_lines));
   LineIndexes open_lines;
-  std::ranges::set_union(node.open_lines, node.devices.list_open_lines(now),
-                         std::back_inserter(open_lines));
+  std::ranges::merge(node.open_lines, device_lines, std::back_inserter(open_lines));
+  const stored::Settings& committed = node.get_state().settings;
   if (node.open_lines_time >= node.units.get_state().measured_time &&
-      open_lines != find_lines(grid, node.get_state().settings.open_lines())) {
-    stored::Settings settings = node.get_state().settings;
+      (open_lines != find_lines(grid, committed.open_lines()) ||
+       device_lines != find_lines(grid, committed.device_open_lines()))) {
+    stored::Settings settings = committed;
+    *settings.mutable_device_open_lines() = get_line_names(grid, device_lines);
     *settings.mutable_open_lines() = get_line_names(grid, open_lines);
     batch.push_back({Stream::settings, settings.SerializeAsString()});
   }

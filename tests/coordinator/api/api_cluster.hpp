@@ -150,6 +150,13 @@ class ApiCluster {
     send_message(Role::concentrator, message);
   }
 
+  void send_message(Role role, const wire::Message& message, std::uint32_t index = 0) {
+    for (Node& node : nodes_) {
+      node.coordinator.handle_message(now, {role, index}, message, node.output);
+      perform_output(node);
+    }
+  }
+
   void signal_reopening() {
     wire::Message message;
     message.mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now.grid));
@@ -257,13 +264,6 @@ class ApiCluster {
     }
     for (ApiResponse& response : std::exchange(api_output_, {})) {
       responses_.emplace(response.id, std::move(response.response));
-    }
-  }
-
-  void send_message(Role role, const wire::Message& message, std::uint32_t index = 0) {
-    for (Node& node : nodes_) {
-      node.coordinator.handle_message(now, {role, index}, message, node.output);
-      perform_output(node);
     }
   }
 

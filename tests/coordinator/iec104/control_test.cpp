@@ -247,6 +247,28 @@ TEST_F(ControlTest, TelemetryReachesTheTable) {
   EXPECT_EQ(Json::parse(calls.back().body)["open_lines"], Json({grid.lines[1].name}));
 }
 
+TEST_F(ControlTest, ScanDoesNotHoldOpenALineThatOnlyADeviceReported) {
+  has_plant = false;
+  write_statuses(master);
+  send_asdu(master, make_single_command(100'002, true));
+  const auto report_lines = [&](TestConnection& connection, std::vector<std::uint32_t> lines) {
+    wire::Message message;
+    message.mutable_goose_report()->mutable_open_lines()->Assign(lines.begin(), lines.end());
+    for (int scan = 0; scan < 5; ++scan) {
+      send_message(Role::devices, message);
+      write_outputs(connection);
+      run_for(1s);
+    }
+    return read_json("/lines")["items"];
+  };
+  EXPECT_EQ(report_lines(master, {0, 1}).size(), 2);
+  TestConnection& next = open_connection(1 - get_leader());
+  write_statuses(next);
+  const Json lines = report_lines(next, {});
+  ASSERT_EQ(lines.size(), 1);
+  EXPECT_EQ(lines[0]["line"], grid.lines[1].name);
+}
+
 TEST_F(ControlTest, OutputIsUsedOnceAndKeepsItsAge) {
   write_statuses(master);
   write_outputs(master);

@@ -230,6 +230,74 @@ TEST_F(MonitoringTest, ArchiveOfTheLogNeitherRepeatsNorHidesEvents) {
   EXPECT_THAT(list_event_feeders(master), ElementsAre(0, 1, 2, 0, 1, 3, 4, 5));
 }
 
+class AlarmSpreadTest : public StationFixture {
+ protected:
+  /// Opens `count` breakers 2 s apart, each of which raises the alarm `load_shed` again.
+  void spread_alarm_and_restart(std::uint32_t count) {
+    const TestConnection& live = open_connection(0, read_only_master);
+    for (std::uint32_t feeder = 0; feeder < count; ++feeder) {
+      open_breakers(feeder, 1);
+      run_for(2s);
+    }
+    restart_last_server();
+    run_for(2s);
+    live_tags = list_time_tags(live);
+    replayed_tags = list_time_tags(open_connection(1));
+  }
+
+  static std::vector<std::string> list_time_tags(const TestConnection& connection) {
+    std::vector<std::string> tags;
+    for (const ReceivedObject& event : connection.list_objects(30)) {
+      if (event.address == 201) {
+        tags.push_back(event.time_tag);
+      }
+    }
+    return tags;
+  }
+
+  std::vector<std::string> live_tags;
+  std::vector<std::string> replayed_tags;
+};
+
+TEST_F(AlarmSpreadTest, RestartedCoordinatorReplaysTheFirstRaising) {
+  spread_alarm_and_restart(2);
+  EXPECT_EQ(live_tags.size(), 2);
+  EXPECT_EQ(replayed_tags, live_tags);
+}
+
+using KnownIssueIec104 = AlarmSpreadTest;
+
+TEST_F(KnownIssueIec104, RestartKeepsOnlyTheFirstAndLastOfQuickRaisings) {
+  spread_alarm_and_restart(3);
+  ASSERT_EQ(live_tags.size(), 3);
+  EXPECT_THAT(replayed_tags, ElementsAre(live_tags[0], live_tags[2]));
+}
+
+TEST_F(KnownIssueIec104, RestartLosesUnacknowledgedEventsThatWereArchived) {
+  open_breakers(0, 2);
+  run_for(1s);
+  close_breaker(FeederId{0});
+  run_for(70s);
+  send_command("/trim", {{"before_s", to_seconds(now.grid.time_since_epoch()) - 61}});
+  restart_last_server();
+  run_for(2s);
+  EXPECT_EQ(std::ranges::count(list_event_feeders(open_connection(1)), 0), 0);
+}
+
+TEST_F(KnownIssueIec104, RestartLosesAnAlarmThatWasCommittedOverAMinuteLate) {
+  const auto count_replayed_events = [&](Duration commit_delay) {
+    CommittedState state = get_coordinator(0).get_state();
+    state.alarm_history.clear();
+    state.alarms.Clear();
+    stored::AlarmRecord& alarm = *state.alarms.add_entries();
+    alarm.set_alarm_id("load_shed");
+    alarm.set_raised_ns(to_nanoseconds(now.grid - commit_delay));
+    return EventSource(points).take_events(state, now.grid, now.grid - 1s).size();
+  };
+  EXPECT_EQ(count_replayed_events(59s), 1);
+  EXPECT_EQ(count_replayed_events(62s), 0);
+}
+
 TEST_F(MonitoringTest, StartOnAStandbyConnectionTakesOverTheEvents) {
   TestConnection& first = open_connection(0);
   TestConnection& standby = open_connection(0, control_master, false);
