@@ -33,8 +33,12 @@ void BusMonitor::add_sample(SampleIndex index, double deviation_hz, double volta
     detector_.add_gap();
   }
   detect_pause(index);
-  if (const TracePoint& earlier = trace_.get_point(index - schedule_.jump_count);
-      earlier.is_valid() && voltage_pu - earlier.voltage_pu > min_clearing_pu) {
+  const TracePoint& earlier = trace_.get_point(index - schedule_.jump_count);
+  const TracePoint& earliest = trace_.get_point(index - SampleIndex{2} * schedule_.jump_count);
+  const double rise_pu = voltage_pu - earlier.voltage_pu;
+  // Exciters can raise it as fast, but not abruptly.
+  if (earlier.is_valid() && rise_pu > min_clearing_pu &&
+      (!earliest.is_valid() || rise_pu > 2 * (earlier.voltage_pu - earliest.voltage_pu))) {
     clearing_index_ = index;
   }
   frequency_sigma_hz_ = detector_.get_frequency_sigma_hz();

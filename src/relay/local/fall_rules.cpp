@@ -88,15 +88,26 @@ SampleIndex skip_fault(const RuleContext& context, SampleIndex onset) {
                     onset + ShedSchedule::max_fault_count + level_count);
 }
 
-/// The belief from the samples between any fault at `onset` and any shed. It is empty if they are
-/// too few.
-LossBelief infer_belief(const RuleContext& context, SampleIndex onset) {
+/// The belief about a fall from `start`, by the samples after any fault. It is empty if they are
+/// too few, or if the fall may be the swing of the relay's own step.
+LossBelief infer_belief(const RuleContext& context, SampleIndex start) {
+  // Voltage relief can delay the fall for as long as the exciters take.
+  const std::optional<SampleIndex> jump_index = context.bus.find_loss_jump(
+      std::max(start - CutOffContract::held_count, context.get_settled_index()));
+  const SampleIndex onset = jump_index.value_or(start);
   const SampleIndex first = skip_fault(context, onset);
-  if (first + emergency_count > context.now) {
+  if (first + emergency_count > context.now || (context.incident.position_mw > 0 && !jump_index)) {
     return {};
   }
-  const std::optional<SampleIndex> shed_index = context.bus.find_shed_jump(first + emergency_count);
-  return infer_swing_belief(context, onset, first, shed_index ? *shed_index - 1 : context.now);
+  LossBelief belief = infer_swing_belief(context, onset, first, context.now);
+  // A shed hides a part of the loss after it, and voltage relief a part before it.
+  if (const auto shed_index = context.bus.find_shed_jump(first + emergency_count)) {
+    LossBelief earlier = infer_swing_belief(context, onset, first, *shed_index - 1);
+    if (earlier.compute_quantile_mw(0.5) > belief.compute_quantile_mw(0.5)) {
+      return earlier;
+    }
+  }
+  return belief;
 }
 
 /// Whether a fleet may be holding the loss or stopping its fall, or the filter may still explain
@@ -126,21 +137,14 @@ std::optional<RuleResult> size_new_loss(const RuleContext& context, double measu
       return size_candidate(context, LocalRule::whole);
     }
   }
-  const SampleIndex oldest = context.now - check_count;
-  const std::optional<SampleIndex> jump_index =
-      context.bus.find_loss_jump(std::max(oldest, context.get_settled_index()));
-  if (has_shed && !jump_index) {
-    return std::nullopt;
-  }
-  const SampleIndex start =
-      std::min(context.bus.find_fall_start(oldest, fall_start_share * context.schedule.low_fall_hz),
-               context.now - emergency_count);
-  // Voltage relief can delay the fall by most of a second.
-  const LossBelief belief = infer_belief(context, jump_index > start - CutOffContract::clear_count
-                                                      ? jump_index.value_or(start)
-                                                      : start);
-  // No known generation explains the fall, so it may be a swing or the fall of an island.
-  return belief.compute_mean(&LossExplanation::is_hidden) > 0.5
+  const LossBelief belief = infer_belief(
+      context,
+      std::min(context.bus.find_fall_start(context.now - check_count,
+                                           fall_start_share * context.schedule.low_fall_hz),
+               context.now - emergency_count));
+  // A fast fall that no known generation explains may be a swing, or that of an island.
+  return belief.compute_mean(&LossExplanation::is_hidden) > 0.5 &&
+                 belief.compute_quantile_mw(0.5) > 2 * context.get_standalone_mw()
              ? std::nullopt
              : size_loss(context, belief, LocalRule::whole);
 }
@@ -168,7 +172,12 @@ std::optional<RuleResult> apply_emergency_rule(const RuleContext& context) {
   }
   const double mw = measured_share * fall_hz_per_s * incident.model.get_inertia(context.now);
   if (std::optional<RuleResult> result = size_new_loss(context, mw)) {
-    return result;
+    // A small loss cannot have lowered the grid's frequency that far since a fault, but a swing
+    // can.
+    const bool may_be_swing =
+        result->loss->sized_mw < ShedSchedule::undersized_share * context.get_standalone_mw() &&
+        context.now - context.bus.get_clearing_index() < low_timeout_count;
+    return may_be_swing && fall_ratio < swing_fall_ratio ? std::nullopt : result;
   }
   // A share becomes the whole loss before anything is added to it.
   if (incident.state == LocalState::following) {
@@ -195,8 +204,8 @@ std::optional<RuleResult> apply_fall_rule(const RuleContext& context) {
   const LocalIncident& incident = context.incident;
   const SampleIndex now = context.now;
   const SampleIndex onset = now - CutOffContract::held_count + 1;
-  if (context.bus.get_low_count() < emergency_count || incident.loss.sized_mw > 0 ||
-      incident.state == LocalState::standalone || context.was_paused_since(onset) ||
+  if (context.bus.get_low_count() < emergency_count || incident.has_acted() ||
+      incident.loss.sized_mw > 0 || context.was_paused_since(onset) ||
       !is_fall_onset(context, onset)) {
     return std::nullopt;
   }
@@ -214,10 +223,8 @@ std::optional<RuleResult> apply_fall_rule(const RuleContext& context) {
   if (!has_lasted || peak_mw < ShedSchedule::undersized_share * context.get_standalone_mw()) {
     return std::nullopt;
   }
-  // An emergency step for the same fall makes it no further loss.
-  const SampleIndex loss_onset =
-      incident.has_acted() ? std::min(onset, incident.loss.onset_index) : onset;
-  return size_loss(context, infer_belief(context, loss_onset),
+
+  return size_loss(context, infer_belief(context, onset),
                    context.is_network_down ? LocalRule::whole : LocalRule::share);
 }
 

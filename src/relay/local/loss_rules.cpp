@@ -80,9 +80,9 @@ class CandidateView {
         context_.was_paused_since(onset_)) {
       return std::nullopt;
     }
-    // A shed would have restored the voltage.
+    // By then a shed would have restored the voltage, and even a delayed clearing too.
     if (context_.inputs.has_voltage_collapse) {
-      return LocalRule::whole;
+      return age_ >= Contract::clear_count ? std::optional(LocalRule::whole) : std::nullopt;
     }
     // A fault or a reclosing can imitate any size, so only frequency confirms a loss that no known
     // generation explains.
@@ -200,8 +200,10 @@ class CandidateView {
         (is_likely(&LossExplanation::is_hidden) && evidence < conclusive_evidence)) {
       return false;
     }
+    // The fleet replaces silent relays early if it has shed little, or if frequency is low.
     if (age_ >= Contract::prompt_count && compute_unshed_probability() < 0.5 &&
-        belief_.compute_mean(&LossExplanation::shed_share) < Contract::prompt_share) {
+        (belief_.compute_mean(&LossExplanation::shed_share) < Contract::prompt_share ||
+         has_passed_hold())) {
       return true;
     }
     // A fleet holds generation that stops in a fault, so what looks like its shed is the return.

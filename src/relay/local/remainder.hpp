@@ -10,6 +10,8 @@ struct ShedProgress {
   double sized_mw = 0;     ///< The size of the loss on which the relay has acted.
   PowerEstimate measured;  ///< The imbalance that remains, with its error from swings.
   double error_share = 0;  ///< That measurement's other errors, as a share of the loss.
+  /// That a tenth of `opened` is closed after all: stuck, or at buses that have missed the loss.
+  double shortfall_probability = 0;
 };
 
 /// The part of the loss that is still to be shed. The measurement misses what voltages and line

@@ -7,7 +7,10 @@ namespace {
 constexpr double motor_inertia_share = 0.1;
 
 /// Load follows voltage with an exponent near 1, and one bus's dip shows about this share of it.
-constexpr double relief_exponent = 0.6;
+constexpr double relief_exponent = 0.75;
+
+/// Relief hides up to two thirds of a loss.
+constexpr double max_relief_ratio = 2;
 
 /// A deeper dip is local.
 constexpr double max_dip_share = 0.12;
@@ -69,7 +72,8 @@ LossBelief infer_swing_belief(const RuleContext& context, SampleIndex onset, Sam
   if (!(inertial_mw > 0)) {
     return {};
   }
-  const double relief_mw = std::min(measure_relief_mw(context, onset, first, last), inertial_mw);
+  const double relief_mw =
+      std::min(measure_relief_mw(context, onset, first, last), max_relief_ratio * inertial_mw);
   const double mw = inertial_mw + relief_mw;
 
   LossBelief belief{

@@ -50,7 +50,8 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
           {context.measure_imbalance_mw(first, context.now) - baseline_mw -
                (is_first_check ? overshoot_share * open_mw : 0),
            context.bus.measure_swing_error_mw(incident.model, first)},
-          is_first_check ? first_check_sigma : later_check_sigma};
+          is_first_check ? first_check_sigma : later_check_sigma,
+          context.failed_share > 0 ? 0 : 1 - min_certainty};
 }
 
 /// Whether the remainder is more than a fleet that works would have left.
