@@ -250,10 +250,12 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
     }
     const bool is_gradual = starts_ramp || step.kind == PowerStep::Kind::unread;
     const bool has_jump = step.last_index > step.before_index;
-    jumps.push_back({static_cast<int>(step.before_index + 1 - first),
-                     step.has_trip ? std::hypot(explained_jump_mw, step.trip_sigma_mw)
-                                   : (has_jump ? unbounded_jump_mw : 0),
-                     is_gradual});
+    jumps.push_back(
+        {static_cast<int>(step.before_index + 1 - first),
+         step.has_trip
+             ? std::hypot(explained_jump_mw, context.units.sum_output_sigmas_mw(step.first_index))
+             : (has_jump ? unbounded_jump_mw : 0),
+         is_gradual});
   }
   Result result{fit_levels(equations, jumps, oscillation_), first_step};
   // Another loss may have come with a trip, or hidden in its swing.

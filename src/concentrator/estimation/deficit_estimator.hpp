@@ -2,6 +2,7 @@
 
 #include "concentrator/estimation/balance_fitter.hpp"
 #include "concentrator/estimation/balance_recorder.hpp"
+#include "concentrator/estimation/trip_score.hpp"
 #include "concentrator/estimation/zone_fit.hpp"
 
 namespace zomara {
@@ -70,22 +71,13 @@ class DeficitEstimator {
   /// The flows are read over this many samples after a jump. Later, swings dominate them.
   static constexpr int location_count = 6;
 
+  /// Each candidate for a trip costs about two fits of the balance for each sample.
+  static constexpr std::size_t max_candidate_count = 12;
+
   /// A meter has shown its unit's breaker open since sample `index`.
   struct TripClaim {
     std::uint32_t unit = 0;
     SampleIndex index = 0;
-  };
-
-  /// How well one set of tripped units explains a step.
-  struct TripScore {
-    double log_odds = 0;       ///< Up to a constant.
-    double zone_log_odds = 0;  ///< The part that `ZoneFit` gives.
-    double size_log_odds = 0;  ///< The part that the balance and the flows give.
-    double output_mw = 0;
-    std::vector<std::size_t> remainder_zone;  ///< Where the flows show another step, if they do.
-    bool is_explained = false;
-    bool has_right_size = false;
-    bool may_hold_onset = false;  ///< The newest sample may be the first of a clearing.
   };
 
   /// How the grid covers an imbalance.
@@ -118,22 +110,25 @@ class DeficitEstimator {
   void add_trip(const UnitStates& states, std::uint32_t unit, SampleIndex index,
                 SampleIndex before_index, bool is_inferred);
   void correct_outputs(PowerStep& step, double prior_sigma_mw);
-  bool extend_trip_step(SampleIndex onset);
   bool erase_inferred_trips(SampleIndex index);
   void remove_inferred_trips(SampleIndex index);
+  void apply_unit_status(const UnitStates& previous_states);
+  void add_scanned_trips(const UnitStates& previous_states);
+
   SampleIndex find_trip_index(std::uint32_t unit) const;
   void check_claims();
   PowerEstimate measure_claimed_loss(const TripClaim& claim, double output_mw) const;
   bool is_claim_confirmed(const TripClaim& claim) const;
+
+  bool extend_trip_step(SampleIndex onset);
   void find_candidates(PowerStep& step, const BusResiduals& residuals);
   SampleIndex find_flow_end(const PowerStep& step) const;
   void assume_trips(PowerStep& step, unsigned mask);
   TripScore score_trips(const PowerStep& step, const ZoneFit& zone_fit) const;
-  bool is_trip_certain(const PowerStep& step, std::uint32_t unit, const TripScore& best,
-                       const TripScore& running) const;
+  TripCircumstances describe_trip(const PowerStep& step, std::uint32_t unit,
+                                  double output_mw) const;
   void infer_trips(PowerStep& step);
   void review_trips();
-  void apply_unit_status(const UnitStates& previous_states);
 
   const Grid* grid_;
   SystemOptions options_;

@@ -27,6 +27,13 @@ double compute_log_density(double error, double variance) {
          2;
 }
 
+double estimate_unknown_swing_mw(const Grid& grid, const BalanceSample& sample, std::size_t unit) {
+  const UnitValues& values = sample.units[unit];
+  return values.upset_mw + (sample.is_missing[to_index(grid.units[unit].bus)]
+                                ? interpolated_swing_share * values.swing_mw
+                                : 0);
+}
+
 Eigen::VectorXd estimate_flow_errors_mw(const BalanceContext& context, const FleetTrace& trace,
                                         const BusResiduals& residuals, SampleIndex before,
                                         SampleIndex last) {
@@ -89,7 +96,7 @@ FlowFit fit_flows(const BusResiduals& residuals, const Eigen::VectorXd& errors_m
   }
   fit.log_likelihood += best_gain;
   if (best_gain > min_location_log_odds) {
-    fit.step_bus = step_bus;
+    fit.step_zone = residuals.list_zone(step_bus);
   }
   for (Eigen::Index bus = 0; bus < errors_mw.size(); ++bus) {
     const double mw =

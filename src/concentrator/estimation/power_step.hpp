@@ -26,7 +26,6 @@ struct PowerStep {
   bool follows_fault = false;     ///< It came with a fault, or while the grid still swung from one.
   PowerEstimate size;             ///< Positive for a loss. It lasts until the next step begins.
   double supply_mw = 0;           ///< An upper bound of the unmetered generation before it.
-  double trip_sigma_mw = 0;       ///< The error of the outputs that telemetry gives for its trips.
   std::vector<std::size_t> zone;  ///< The buses of which one has it, if the flows show that.
   std::optional<std::size_t> likely_bus;  ///< The best guess, even if they do not.
   std::vector<std::uint32_t> candidates;  ///< Unmetered units whose trips the flows allow.

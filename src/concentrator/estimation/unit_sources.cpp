@@ -76,6 +76,14 @@ void UnitSources::set_trip(std::size_t unit, std::optional<SampleIndex> index) {
   ++revision_;
 }
 
+double UnitSources::sum_output_sigmas_mw(SampleIndex trip_index) const {
+  double variance = 0;
+  for (const Record& record : units_) {
+    variance += record.trip_index == trip_index ? std::pow(record.output_error.sigma_mw, 2) : 0;
+  }
+  return std::sqrt(variance);
+}
+
 void UnitSources::reject_meter(std::size_t unit, SampleIndex index, BalanceHistory& history) {
   Record& record = units_[unit];
   if (record.last_rejected_index == never && index >= record.first_rejected_index) {

@@ -46,6 +46,8 @@ class UnitSources {
   void set_output_error(std::size_t unit, PowerEstimate error) {
     units_[unit].output_error = error;
   }
+  /// Of the units that tripped at `trip_index`.
+  double sum_output_sigmas_mw(SampleIndex trip_index) const;
   double get_output_sigma_mw(std::size_t unit) const { return units_[unit].output_error.sigma_mw; }
 
   /// The meter's readings from `index` on are ignored, until telemetry agrees with them.

@@ -1,9 +1,9 @@
 #include "concentrator/estimation/zone_fit.hpp"
-#include "common/core/median.hpp"
 
 #include <numbers>
 #include <set>
 
+#include "common/core/median.hpp"
 #include "concentrator/estimation/flow_fit.hpp"
 
 namespace zomara {
@@ -46,9 +46,6 @@ constexpr double swing_error_share = 0.005;
 /// sample.
 constexpr double swing_rate_share = 0.2;
 
-/// The model at a bus with no reading lacks this share of the machine's swing.
-constexpr double interpolated_swing_share = 0.4;
-
 // A machine whose model is unusable changes its output by about this share of its rating in a
 // sample, and keeps this share of that change for the next.
 constexpr double unknown_rate_share = 0.04;
@@ -68,13 +65,6 @@ constexpr double source_log_odds = 2;
 
 /// A model is unusable if it may be wrong by this share of its rating.
 constexpr double max_model_error_share = 0.1;
-
-double estimate_unknown_swing_mw(const Grid& grid, const BalanceSample& sample, std::size_t unit) {
-  const UnitValues& values = sample.units[unit];
-  return values.upset_mw + (sample.is_missing[to_index(grid.units[unit].bus)]
-                                ? interpolated_swing_share * values.swing_mw
-                                : 0);
-}
 
 /// An innovation of this many standard deviations has half of its weight.
 constexpr double outlier_sigmas = 2;
@@ -126,67 +116,74 @@ ZoneFit::ZoneFit(const BalanceContext& context, const std::deque<PowerStep>& ste
       samples.push_back(&*sample);
     }
   }
-  const std::vector<std::size_t> zone_ids = context.graph.list_zones(is_missing);
-  const Eigen::VectorXd offsets_rad =
+  const Window window{
+      std::move(samples), context.graph.list_zones(is_missing), std::move(has_lost_angle),
       context.network.solve_angles_rad(sum_injections_mva(context, start).real(), start.loads_mw) -
-      start.angles_rad;
+          start.angles_rad};
   std::set<std::size_t> fitted_ids;
   for (const std::uint32_t candidate : step.candidates) {
-    const auto unit_bus = static_cast<Eigen::Index>(to_index(context.grid.units[candidate].bus));
-    const std::size_t id = zone_ids[unit_bus];
-    if (!fitted_ids.insert(id).second) {
-      continue;
-    }
-    Zone& zone = zones_.emplace_back();
-    for (std::size_t unit = 0; unit < context.grid.units.size(); ++unit) {
-      if (zone_ids[to_index(context.grid.units[unit].bus)] == id) {
-        zone.units.push_back(unit);
-      }
-    }
-    std::vector<Eigen::Index> buses;
-    for (std::size_t bus = 0; bus < zone_ids.size(); ++bus) {
-      if (zone_ids[bus] == id) {
-        buses.push_back(static_cast<Eigen::Index>(bus));
-      }
-    }
-    std::vector<LineNetwork::Branch> lines;  // Each leaves the zone from its first bus.
-    for (LineNetwork::Branch line : context.network.get_branches()) {
-      if (zone_ids[line.to_bus] == id) {
-        std::swap(line.from_bus, line.to_bus);
-      }
-      if (zone_ids[line.from_bus] == id && zone_ids[line.to_bus] != id) {
-        lines.push_back(line);
-        zone.mw_per_rad += line.mw_per_rad;
-      }
-    }
-    zone.noise_mw = measure_noise_mw(context.history, step.before_index, lines);
-    for (const BalanceSample* item : samples) {
-      Point point{item, 1 / std::pow(std::max(item->voltages_pu[unit_bus], 0.1), 2)};
-      for (const Eigen::Index bus : buses) {
-        point.load_mw += point.scale * item->loads_mw[bus];
-        point.estimated_mw += item->is_missing[bus] ? point.scale * item->loads_mw[bus] : 0;
-      }
-      point.errors_mw.setZero(2 + 2 * std::ssize(lines));
-      for (Eigen::Index term = 2; const auto& [from, to, mw_per_rad, resistance_ratio] : lines) {
-        const double angle_rad =
-            item->angles_rad[from] + offsets_rad[from] - item->angles_rad[to] - offsets_rad[to];
-        const std::complex<double> product_pu =
-            std::polar(item->voltages_pu[from] * item->voltages_pu[to], angle_rad);
-        const std::complex<double> flow_mva = point.scale * mw_per_rad *
-                                              (std::pow(item->voltages_pu[from], 2) - product_pu) /
-                                              std::complex<double>(resistance_ratio, -1);
-        point.export_mw += flow_mva.real();
-        point.errors_mw[0] += common_reactance_sigma * flow_mva.real();
-        point.errors_mw[1] += resistance_ratio_sigma * flow_mva.imag();
-        point.errors_mw[term++] = line_reactance_sigma * flow_mva.real();
-        point.errors_mw[term++] =
-            (has_lost_angle[from] || has_lost_angle[to] ? lost_angle_sigma_rad
-                                                        : start_angle_sigma_rad) *
-            point.scale * mw_per_rad * product_pu.real();
-      }
-      zone.points.push_back(std::move(point));
+    const std::size_t bus = to_index(context.grid.units[candidate].bus);
+    if (fitted_ids.insert(window.zone_ids[bus]).second) {
+      zones_.push_back(read_zone(window, static_cast<Eigen::Index>(bus)));
     }
   }
+}
+
+ZoneFit::Zone ZoneFit::read_zone(const Window& window, Eigen::Index unit_bus) const {
+  const BalanceContext& context = *context_;
+  const std::vector<std::size_t>& zone_ids = window.zone_ids;
+  const Eigen::VectorXd& offsets_rad = window.offsets_rad;
+  const std::size_t id = zone_ids[unit_bus];
+  Zone zone;
+  for (std::size_t unit = 0; unit < context.grid.units.size(); ++unit) {
+    if (zone_ids[to_index(context.grid.units[unit].bus)] == id) {
+      zone.units.push_back(unit);
+    }
+  }
+  std::vector<Eigen::Index> buses;
+  for (std::size_t bus = 0; bus < zone_ids.size(); ++bus) {
+    if (zone_ids[bus] == id) {
+      buses.push_back(static_cast<Eigen::Index>(bus));
+    }
+  }
+  std::vector<LineNetwork::Branch> lines;  // Each leaves the zone from its first bus.
+  for (LineNetwork::Branch line : context.network.get_branches()) {
+    if (zone_ids[line.to_bus] == id) {
+      std::swap(line.from_bus, line.to_bus);
+    }
+    if (zone_ids[line.from_bus] == id && zone_ids[line.to_bus] != id) {
+      lines.push_back(line);
+      zone.mw_per_rad += line.mw_per_rad;
+    }
+  }
+  zone.noise_mw = measure_noise_mw(context.history, window.samples.front()->index, lines);
+  for (const BalanceSample* item : window.samples) {
+    Point point{item, 1 / std::pow(std::max(item->voltages_pu[unit_bus], 0.1), 2)};
+    for (const Eigen::Index bus : buses) {
+      point.load_mw += point.scale * item->loads_mw[bus];
+      point.estimated_mw += item->is_missing[bus] ? point.scale * item->loads_mw[bus] : 0;
+    }
+    point.errors_mw.setZero(2 + 2 * std::ssize(lines));
+    for (Eigen::Index term = 2; const auto& [from, to, mw_per_rad, resistance_ratio] : lines) {
+      const double angle_rad =
+          item->angles_rad[from] + offsets_rad[from] - item->angles_rad[to] - offsets_rad[to];
+      const std::complex<double> product_pu =
+          std::polar(item->voltages_pu[from] * item->voltages_pu[to], angle_rad);
+      const std::complex<double> flow_mva = point.scale * mw_per_rad *
+                                            (std::pow(item->voltages_pu[from], 2) - product_pu) /
+                                            std::complex<double>(resistance_ratio, -1);
+      point.export_mw += flow_mva.real();
+      point.errors_mw[0] += common_reactance_sigma * flow_mva.real();
+      point.errors_mw[1] += resistance_ratio_sigma * flow_mva.imag();
+      point.errors_mw[term++] = line_reactance_sigma * flow_mva.real();
+      point.errors_mw[term++] =
+          (window.has_lost_angle[from] || window.has_lost_angle[to] ? lost_angle_sigma_rad
+                                                                    : start_angle_sigma_rad) *
+          point.scale * mw_per_rad * product_pu.real();
+    }
+    zone.points.push_back(std::move(point));
+  }
+  return zone;
 }
 
 /// A Bayesian regression of the changes from sample to sample on the errors of lines and machines.

@@ -31,6 +31,14 @@ class ZoneFit {
     Eigen::VectorXd errors_mw;  ///< The change of `export_mw` by each standard error of those data.
   };
 
+  /// What the zones share. The vectors after the first are by bus.
+  struct Window {
+    std::vector<const BalanceSample*> samples;  ///< The first is from before the step.
+    std::vector<std::size_t> zone_ids;
+    std::vector<bool> has_lost_angle;
+    Eigen::VectorXd offsets_rad;  ///< From the measured angles to those of the power flow.
+  };
+
   struct Zone {
     std::vector<std::size_t> units;
     std::vector<Point> points;  ///< The first is from before the step.
@@ -47,6 +55,7 @@ class ZoneFit {
     sensor   ///< The frequency of one bus is biased, or drifts.
   };
 
+  Zone read_zone(const Window& window, Eigen::Index unit_bus) const;
   double fit_zone(const Zone& zone, Defect defect) const;
 
   const BalanceContext* context_;

@@ -1,0 +1,124 @@
+#include "concentrator/estimation/trip_score.hpp"
+
+#include "concentrator/estimation/balance_fitter.hpp"
+
+namespace zomara {
+namespace {
+
+/// The odds of a trip against a step that no source explains: a resistive fault or switched load.
+constexpr double unsupplied_log_odds = 3;
+
+/// The filter's prior of a step is about this much wider than the loss of a source that exists.
+constexpr double supplied_log_odds = 2;
+
+/// The odds that a fault leaves no loss, against a trip.
+constexpr double no_loss_log_odds = 2;
+
+/// The odds against each further unit that trips at the same time.
+constexpr double further_trip_log_odds = 2;
+
+// Trips that leave this share of their output, at no other bus, have the wrong size. That is this
+// much less likely than a fault or the loss of a source at their station.
+constexpr double max_size_error_share = 0.15;
+constexpr double wrong_size_log_odds = 8;
+
+// Trips that leave this share of their output as a surplus have not happened, however well they
+// fit.
+constexpr double max_surplus_share = 0.25;
+constexpr double impossible_log_odds = 1e6;
+
+/// A sag shifts the phase of many buses, and leaves more than this share of a trip unexplained.
+constexpr double max_unexplained_share = 0.3;
+
+/// A newest sample with a larger innovation may hold the start of a clearing.
+constexpr double max_newest_sigmas = 2;
+
+// Once primary protection would have cleared a fault, which it does for 4 in 5, a trip is certain
+// by its size unless its zone contradicts it.
+constexpr int primary_clearing_count = count_samples(150ms);
+constexpr double min_zone_log_odds = -0.5;
+
+// After a fault, whose swings imitate more, a trip needs these odds from all the evidence, and this
+// long for a running machine to swing.
+constexpr double certain_fault_log_odds = 8;
+constexpr int min_fault_age = count_samples(120ms);
+
+bool is_supplied(const PowerStep& step) {
+  return step.size.mean_mw < std::max(0.0, step.supply_mw) + step.size.sigma_mw;
+}
+
+double compute_no_trip_log_odds(const PowerStep& step, SampleIndex age, int jump_count) {
+  // A source's loss is shed at once, and is larger than the trip that looks like it. So the trip is
+  // preferred until the zone's flows can tell.
+  const double source_log_odds = age > jump_count ? supplied_log_odds : -supplied_log_odds;
+  const double log_odds = is_supplied(step) ? source_log_odds : -unsupplied_log_odds;
+  if (!step.follows_fault) {
+    return log_odds;
+  }
+  // The step may be no loss at all, which the filter's wide prior does not allow for.
+  return std::max(log_odds, no_loss_log_odds + std::log(unbounded_jump_mw / step.size.sigma_mw) -
+                                std::pow(step.size.mean_mw / step.size.sigma_mw, 2) / 2);
+}
+
+}  // namespace
+
+TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
+                         const ShedSchedule& schedule) {
+  TripScore score{.zone_log_odds = evidence.zone_log_likelihood,
+                  .size_log_odds = evidence.balance_log_likelihood + evidence.flows.log_likelihood,
+                  .output_mw = evidence.output_mw,
+                  .may_hold_onset = std::abs(evidence.newest_innovation) > max_newest_sigmas};
+  score.log_odds = score.size_log_odds + score.zone_log_odds;
+  const std::vector<std::size_t>& zone = evidence.flows.step_zone;
+  if (std::ranges::find_first_of(zone, evidence.trip_buses) == zone.end()) {
+    score.remainder_zone = zone;
+  }
+  const auto trip_count = static_cast<double>(evidence.trip_buses.size());
+  const double size_mw = std::abs(step.size.mean_mw);
+  score.has_remainder = trip_count > 0 && size_mw > std::max(max_size_error_share * score.output_mw,
+                                                             evidence.resolution_mw / 2);
+  // Load elsewhere may drop on the dip of one trip. A surplus beside several is their own error.
+  const bool is_elsewhere =
+      !score.remainder_zone.empty() && (step.size.mean_mw > 0 || trip_count == 1);
+  score.is_explained =
+      (!score.has_remainder || (is_elsewhere && is_supplied(step))) &&
+      evidence.flows.unexplained_mw < max_unexplained_share * (score.output_mw + size_mw);
+  if (trip_count == 0) {
+    score.log_odds += compute_no_trip_log_odds(step, evidence.age, schedule.jump_count);
+    return score;
+  }
+  score.log_odds -= further_trip_log_odds * (trip_count - 1);
+  if (score.has_remainder && !is_elsewhere) {
+    score.log_odds -= step.size.mean_mw < -max_surplus_share * score.output_mw
+                          ? impossible_log_odds
+                          : wrong_size_log_odds;
+  } else if (!is_supplied(step) && size_mw > evidence.resolution_mw) {
+    score.log_odds -= unsupplied_log_odds;
+  }
+  return score;
+}
+
+bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const TripScore& best,
+                     const TripScore& running, const ShedSchedule& schedule) {
+  if (best.may_hold_onset) {
+    return false;
+  }
+  const double zone_log_odds = best.zone_log_odds - running.zone_log_odds;
+  const bool is_passive = best.is_explained && zone_log_odds > certain_trip_log_odds;
+  if (step.follows_fault) {
+    // Upset models leave flows unexplained at other stations, which clear evidence here outweighs.
+    const bool is_clear = !best.has_remainder && zone_log_odds > 2 * certain_trip_log_odds;
+    return (is_passive || is_clear) && trip.age >= min_fault_age &&
+           best.log_odds - running.log_odds > certain_fault_log_odds;
+  }
+  // A silent station, or one with other machines, shows little of this one. A fault at a silent
+  // station would be a second failure.
+  const bool has_size =
+      best.is_explained && best.size_log_odds - running.size_log_odds > certain_trip_log_odds &&
+      zone_log_odds > min_zone_log_odds &&
+      trip.age >= (trip.is_station_silent ? schedule.jump_count : primary_clearing_count);
+  const bool has_lasted = has_size || trip.age > ShedSchedule::max_fault_count;
+  return step.has_pickup && (is_passive || (has_lasted && !trip.may_have_cleared));
+}
+
+}  // namespace zomara

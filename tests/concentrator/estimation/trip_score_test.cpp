@@ -1,0 +1,64 @@
+#include "concentrator/estimation/trip_score.hpp"
+
+#include <gtest/gtest.h>
+
+namespace zomara {
+namespace {
+
+const ShedSchedule schedule{SystemOptions()};
+
+/// The score of one trip of 100 MW at bus 3, which leaves `remainder_mw` in `zone`.
+TripScore score_trip(double remainder_mw, std::vector<std::size_t> zone = {}) {
+  return score_evidence({.size = {remainder_mw, 3}, .supply_mw = 60},
+                        {.age = 6,
+                         .resolution_mw = 7.5,
+                         .flows = {.step_zone = std::move(zone)},
+                         .trip_buses = {3},
+                         .output_mw = 100},
+                        schedule);
+}
+
+TEST(TripScore, RemainderIsExplainedOnlyByASourceAtAnotherBus) {
+  EXPECT_TRUE(score_trip(2).is_explained);
+  EXPECT_TRUE(score_trip(40, {7}).is_explained);
+  EXPECT_FALSE(score_trip(40, {3}).is_explained);
+  EXPECT_FALSE(score_trip(40).is_explained);
+  EXPECT_FALSE(score_trip(90, {7}).is_explained);
+  EXPECT_LT(score_trip(40, {3}).log_odds, score_trip(40, {7}).log_odds);
+}
+
+TEST(TripScore, SurplusExcludesATripUnlessLoadHasDroppedElsewhere) {
+  EXPECT_LT(score_trip(-40).log_odds, -1000);
+  EXPECT_TRUE(score_trip(-40, {7}).is_explained);
+}
+
+TEST(TripScore, PassiveBusMakesATripCertainAtOnce) {
+  const PowerStep step{.has_pickup = true};
+  TripScore best{.zone_log_odds = 4, .is_explained = true};
+  EXPECT_TRUE(is_trip_certain(step, {.age = 3}, best, {}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 3}, best, {.zone_log_odds = 2}, schedule));
+  best.may_hold_onset = true;
+  EXPECT_FALSE(is_trip_certain(step, {.age = 3}, best, {}, schedule));
+}
+
+TEST(TripScore, SizeAloneWaitsForPrimaryProtection) {
+  const PowerStep step{.has_pickup = true};
+  const TripScore best{.size_log_odds = 6, .is_explained = true};
+  EXPECT_FALSE(is_trip_certain(step, {.age = 7}, best, {}, schedule));
+  EXPECT_TRUE(is_trip_certain(step, {.age = 8}, best, {}, schedule));
+  EXPECT_TRUE(is_trip_certain(step, {.age = 3, .is_station_silent = true}, best, {}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 8, .may_have_cleared = true}, best, {}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 8}, best, {.zone_log_odds = 1}, schedule));
+}
+
+TEST(TripScore, TripAfterAFaultNeedsItsZoneAndItsSize) {
+  const PowerStep step{.follows_fault = true};
+  const TripScore best{.log_odds = 10, .zone_log_odds = 4, .is_explained = true};
+  EXPECT_TRUE(is_trip_certain(step, {.age = 6}, best, {}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 5}, best, {}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 60}, best, {.log_odds = 5}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 60}, best, {.zone_log_odds = 2}, schedule));
+}
+
+}  // namespace
+}  // namespace zomara
