@@ -45,8 +45,8 @@ Every doubt gives an unknown status, and the meter repeats the last known one wi
 missing frame would turn a PMU's restart into a trip. A feeder can confirm a spontaneous PMU's old configuration by its
 unchanged load. A unit cannot, because any output is plausible, so it waits for the next CFG-2 frame, up to a minute.
 
-The names of a digital word are taken to start at its least significant bit. No copy of the standard and no real PMU was at
-hand to confirm that, and the test PMU makes the same assumption. A wrong bit raises `meter_disagrees` or `stream_fault` in
+The names of a digital word are taken to start at its least significant bit. The Grid Protection Alliance's phasor library,
+on which openPDC is built, also gives bit N the name with index N. No copy of the standard and no real PMU was at hand. A wrong bit raises `meter_disagrees` or `stream_fault` in
 one of the unit's two states, so commissioning stops and starts each unit.
 
 ## Health
