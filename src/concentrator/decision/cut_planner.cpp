@@ -117,7 +117,8 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                          incident_.phase == Phase::steady
                              ? 0
                              : add_tolerance(incident_.net.mean_mw + incident_.held_mw)};
-  if (incident_.phase != Phase::shedding || deficit_mw < estimator.get_resolution_mw() ||
+  if (incident_.phase != Phase::shedding ||
+      deficit_mw < estimator.get_resolution_mw() / (incident_.unit ? 1 : 2) ||
       age > ShedSchedule::incident_count - schedule_.get_settling_count()) {
     return request;
   }

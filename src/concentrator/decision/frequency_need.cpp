@@ -31,7 +31,8 @@ constexpr double fault_error_sigmas = 2.5;
 /// The present fall of frequency is measured over this long.
 constexpr int fall_window_count = count_samples(200ms);
 
-/// Exciters have reversed the dip of any loss that the grid survives above this mean voltage.
+/// After this long, exciters have stopped any dip that the grid survives, above this mean voltage.
+constexpr int exciter_count = count_samples(560ms);
 constexpr double critical_voltage_pu = 0.88;
 
 /// Five times the noise of one bus's voltage.
@@ -57,14 +58,20 @@ SampleIndex find_settled_index(const DeficitEstimator& estimator) {
 /// Whether the mean voltage is critical and still falls, with no fault to explain it.
 bool is_voltage_collapsing(const DeficitEstimator& estimator, const ShedSchedule& schedule) {
   const SampleIndex now = estimator.get_newest_index();
-  const auto get_voltage_pu = [&](int age) {
-    return estimator.get_trace().get_means().get_point(now - age).voltage_pu;
-  };
-  constexpr int half_count = fall_window_count / 2;
-  return now - find_settled_index(estimator) - schedule.jump_count >= urgent_window_count &&
-         get_voltage_pu(0) < critical_voltage_pu &&
-         get_voltage_pu(0) < get_voltage_pu(half_count) - min_decline_pu &&
-         get_voltage_pu(half_count) < get_voltage_pu(fall_window_count) - min_decline_pu;
+  const Trace& means = estimator.get_trace().get_means();
+  const double voltage_pu = means.get_point(now).voltage_pu;
+  if (!(voltage_pu < critical_voltage_pu)) {
+    return false;
+  }
+  const SampleIndex first =
+      std::max(find_settled_index(estimator) + schedule.jump_count, means.get_oldest_index());
+  // The exciters' own oscillation has deep troughs too, but each is shallower than the last.
+  for (SampleIndex index = first; index <= now - fall_window_count / 2; ++index) {
+    if (means.get_point(index).voltage_pu < voltage_pu + min_decline_pu) {
+      return false;
+    }
+  }
+  return now - first >= exciter_count;
 }
 
 /// Measures what frequency needs at the newest sample.

@@ -17,6 +17,9 @@ constexpr int max_return_count = count_samples(15s);
 /// A return can be sized this much larger than its drop.
 constexpr double max_return_ratio = 1.2;
 
+/// Where buses are not heard, the balance can misjudge line losses by this share of a loss.
+constexpr double max_line_loss_share = 0.1;
+
 /// This outlasts the swings between machines.
 constexpr int ramp_window_count = count_samples(1s);
 
@@ -108,6 +111,12 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
     const double uncut_mw = std::min(mw, tally.load_error_mw - tally.uncut_mw);
     tally.uncut_mw += uncut_mw;
     mw -= uncut_mw;
+    // Unread openings cause no deficit. What is not a further loss is a change of the line losses.
+    if (mw < significant_sigmas * step.size.sigma_mw +
+                 max_line_loss_share * tally.incident.released_mw) {
+      tally.minor_mw += mw;
+      return;
+    }
   }
   // Generation that returns cancels its loss.
   for (auto entry = tally.held.rbegin(); mw < 0 && entry != tally.held.rend(); ++entry) {
@@ -187,7 +196,8 @@ void IncidentAccount::sum_net_deficit(const DeficitEstimator& estimator, std::si
     if (age <= 0 && drop.step->kind == Kind::unread) {
       unread_mw += drop.mw;
     } else if (age <= max_offset_count) {
-      (age < -schedule_.jump_count ? later_mw : earlier_mw) += drop.mw;
+      // What the step of an inferred trip leaves shows that the trip was smaller.
+      (age < -schedule_.jump_count || drop.step->has_trip ? later_mw : earlier_mw) += drop.mw;
     }
   }
   const double inertia = estimator.get_swing_model().get_inertia(estimator.get_newest_index());

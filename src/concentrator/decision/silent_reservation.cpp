@@ -56,8 +56,19 @@ SilentReservation reserve_silent_load(SampleIndex now, double load_mw,
   }
   const bool has_expired =
       now - incident.last_index > deadline_count + schedule.get_settling_count();
-  // Beside a fleet that can shed so little, a relay may open within the whole loss.
-  const double whole_mw = is_large ? incident.released_mw : 0;
+  // A relay that sees too little of the fleet's shed, or sees it late, opens within the whole loss.
+  const SampleIndex overdue_index = incident.last_index + Contract::urgent_overdue_count;
+  double prompt_mw = 0;
+  for (const LedgerEntry& entry : entries) {
+    const bool will_open =
+        entry.state == FeederState::opening || entry.state == FeederState::available;
+    const bool is_prompt = entry.opening_index
+                               ? *entry.opening_index < overdue_index
+                               : will_open && now + schedule.max_breaker_count < overdue_index;
+    prompt_mw += is_prompt && !entry.has_acted_alone ? entry.load_mw : 0;
+  }
+  const bool is_overdue = is_large || prompt_mw < Contract::prompt_share * incident.released_mw;
+  const double whole_mw = is_overdue ? incident.released_mw : 0;
   return {has_expired ? std::nullopt : std::optional(std::max(reach_mw, whole_mw)),
           is_large && is_running};
 }

@@ -46,6 +46,16 @@ TEST(SilentReservation, AFewSilentRelaysAreAwaitedLongerIfTheLossIsNotClear) {
   EXPECT_EQ(fleet.find_replacement_time(), 1880ms);
 }
 
+TEST(SilentReservation, RelaysReachTheWholeLossIfTheFleetShedsLate) {
+  SilentFleet fleet(2);
+  EXPECT_EQ(fleet.reserve_at(300ms).reach_mw, 100);
+  for (LedgerEntry& entry : std::span(fleet.entries).subspan(2, 8)) {
+    entry.state = FeederState::open;
+    entry.opening_index = count_samples(200ms);
+  }
+  EXPECT_EQ(fleet.reserve_at(300ms).reach_mw, 85);
+}
+
 TEST(SilentReservation, ALargeBlockOfWhichNoRelayOpensHasFailed) {
   const SilentFleet fleet(7);
   EXPECT_EQ(fleet.reserve_at(0s).reach_mw, 100);
