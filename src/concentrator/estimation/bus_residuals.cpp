@@ -22,14 +22,18 @@ std::vector<std::size_t> BusResiduals::list_zone(Eigen::Index bus) const {
 }
 
 std::optional<BusResiduals> compute_residuals(const BalanceContext& context, SampleIndex before,
-                                              SampleIndex first, SampleIndex last) {
+                                              SampleIndex first, SampleIndex last,
+                                              const Eigen::VectorXd& sources_mw) {
   const BalanceSample* start = find_by_index(context.history, before);
   if (start == nullptr || last < first) {
     return std::nullopt;
   }
   const Eigen::VectorXcd start_mva = sum_injections_mva(context, *start);
-  const Eigen::VectorXd start_rad =
-      context.network.solve_angles_rad(start_mva.real(), start->loads_mw);
+  Eigen::VectorXd start_mw = start_mva.real();
+  if (sources_mw.size() > 0) {
+    start_mw += sources_mw;
+  }
+  const Eigen::VectorXd start_rad = context.network.solve_angles_rad(start_mw, start->loads_mw);
   Eigen::VectorXcd drawn_mva =
       context.network.compute_exports_mva(start_rad, start->voltages_pu) - start_mva;
   std::vector<bool> is_missing = start->is_missing;

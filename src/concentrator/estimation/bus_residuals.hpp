@@ -5,6 +5,9 @@
 
 namespace zomara {
 
+/// The balance shows a source less the line losses that it causes, which leave at least this share.
+inline constexpr double min_delivered_share = 0.7;
+
 /// What the balance and the flows are computed from. The members outlive it.
 struct BalanceContext {
   const Grid& grid;
@@ -36,8 +39,10 @@ struct BusResiduals {
 };
 
 /// The mean change from sample `before` to the samples from `first` to `last`. Returns nothing if
-/// one of them is missing.
+/// one of them is missing. `sources_mw` is empty, or by bus the unmetered generation at `before`,
+/// whose flows decide how the lines' losses change.
 std::optional<BusResiduals> compute_residuals(const BalanceContext& context, SampleIndex before,
-                                              SampleIndex first, SampleIndex last);
+                                              SampleIndex first, SampleIndex last,
+                                              const Eigen::VectorXd& sources_mw = {});
 
 }  // namespace zomara

@@ -23,9 +23,6 @@ constexpr int fall_count = count_samples(240ms);
 /// The unmetered generation is at most this many standard deviations above its estimate.
 constexpr double supply_sigmas = 3;
 
-/// The level shows a source less the line losses that it causes, which leave at least this share.
-constexpr double min_delivered_share = 0.7;
-
 }  // namespace
 
 DeficitEstimator::DeficitEstimator(const Grid& grid, const SystemOptions& options)

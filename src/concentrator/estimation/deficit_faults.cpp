@@ -115,12 +115,12 @@ bool DeficitEstimator::detect_sag(PowerStep& step, const BusResiduals& residuals
   const double dip_pu =
       -compute_phasor_changes(history, step.before_index, newest).real().minCoeff();
   if (step.kind == Kind::cleared) {
-    // Openings, or the end of another sag, have raised the voltage.
+    // Openings, a loss or the end of another sag have raised the voltage.
     const SampleIndex duration = newest - step.first_index;
     const bool is_distorted =
-        misfit > max_network_misfit &&
-        (dip_pu > 1 - options_.undervoltage_pu ||
-         (opened_mw > get_resolution_mw() && duration < ShedSchedule::max_fault_count));
+        duration < ShedSchedule::max_fault_count
+            ? misfit > max_network_misfit * (opened_mw > get_resolution_mw() ? 1 : 1.5)
+            : misfit > max_network_misfit && dip_pu > 1 - options_.undervoltage_pu;
     const bool continues = duration < ShedSchedule::lasting_loss_count &&
                            (is_distorted || dip_pu > max_recovery_dip_pu);
     if (continues) {
@@ -260,7 +260,7 @@ void DeficitEstimator::replay_fault() {
   const BalanceSample& newest = recorder_.get_history().back();
   const SampleIndex age = newest.index - step.last_index;
   // Phasors that are still distorted cannot test a replay.
-  if (age > 0 && age <= max_replay_age && recorder_.get_units().has_models(newest) &&
+  if (age > 0 && age <= max_replay_age &&
       measure_network_misfit(recorder_.get_context(), step.before_index, newest.index,
                              newest.index) < max_network_misfit) {
     if (!step.has_certain_trip) {

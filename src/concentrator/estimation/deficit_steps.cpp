@@ -23,6 +23,12 @@ constexpr double max_other_flow_share = 0.5;
 /// Falling voltage relieves at most two thirds of a step, and the rotors give the rest.
 constexpr double min_pickup_share = 0.2;
 
+/// A bolted fault takes its neighbours under this voltage.
+constexpr double max_bolted_voltage_pu = 0.5;
+
+/// An open line adds at most this share of the load to the losses, if the grid stays synchronous.
+constexpr double max_switching_load_share = 0.035;
+
 /// An oscillation is fitted again at this interval.
 constexpr int oscillation_period_count = count_samples(200ms);
 
@@ -125,7 +131,7 @@ void DeficitEstimator::classify_step(PowerStep& step) {
     step.candidates.clear();
     return locate_step(step, *residuals);
   }
-  if (residuals->modelled_mvar > 0 && (merge_reversed_steps() || detect_sag(step, *residuals))) {
+  if (merge_reversed_steps() || detect_sag(step, *residuals)) {
     return;
   }
   find_candidates(step, *residuals);
@@ -154,9 +160,18 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
   const double size_mw = std::abs(step.size.mean_mw);
   Eigen::VectorXd flows_mw = std::copysign(1.0, step.size.mean_mw) * residuals.drawn_mva.real();
   const double flow_mw = flows_mw.maxCoeff(&bus);
+  // The ends of a line are in one zone if the fault has left either with no reading.
+  const BalanceSample& before = *find_by_index(recorder_.get_history(), step.before_index);
+  const bool may_hide_line =
+      step.kind == Kind::cleared &&
+      residuals.zones != get_trace().get_graph().list_zones(before.is_missing) &&
+      find_lowest_voltage_pu(recorder_.get_history(),
+                             {.first_index = step.first_index, .last_index = step.last_index}) <
+          max_bolted_voltage_pu;
   step.has_switched_line =
-      -flows_mw.minCoeff() > std::max(moved_mw, max_other_flow_share * flow_mw) &&
-      flow_mw > max_flow_share * moved_mw;
+      (may_hide_line && moved_mw < max_switching_load_share * before.tabled_mw) ||
+      (-flows_mw.minCoeff() > std::max(moved_mw, max_other_flow_share * flow_mw) &&
+       flow_mw > max_flow_share * moved_mw);
   flows_mw[bus] = 0;
   const bool is_located =
       flow_mw > min_flow_share * size_mw &&

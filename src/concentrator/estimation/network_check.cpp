@@ -37,7 +37,7 @@ constexpr double voltage_error_share = 0.03;
 /// The logarithm of the odds against a place that is found by chance.
 constexpr double location_log_odds = 2;
 
-/// The squared residual of a zone that has no modelled unit, and the variances of its two errors.
+/// The squared residual of a zone that has no unit, and the variances of its two errors.
 /// Each has the MW and then the Mvar.
 struct ZoneError {
   Eigen::Array2d squares = Eigen::Array2d::Zero();
@@ -47,9 +47,20 @@ struct ZoneError {
 
 std::vector<ZoneError> list_zone_errors(const BalanceContext& context, SampleIndex before,
                                         SampleIndex first, SampleIndex last) {
-  const std::optional<BusResiduals> residuals = compute_residuals(context, before, first, last);
+  std::optional<BusResiduals> residuals = compute_residuals(context, before, first, last);
   if (!residuals) {
     return {};
+  }
+  // If the step is the loss of a source, that source has driven flows before it.
+  Eigen::Index source_bus = 0;
+  const double flow_mw = residuals->drawn_mva.real().maxCoeff(&source_bus);
+  const double supply_mw =
+      -sum_injections_mva(context, *find_by_index(context.history, before)).real().sum();
+  if (const double mw = std::min(flow_mw, supply_mw / min_delivered_share);
+      mw > ShedSchedule::min_loss_mw) {
+    residuals =
+        compute_residuals(context, before, first, last,
+                          mw * Eigen::VectorXd::Unit(residuals->drawn_mva.size(), source_bus));
   }
   const std::vector<std::size_t>& zones = residuals->zones;
   const BalanceSample& start = *find_by_index(context.history, before);
@@ -64,9 +75,9 @@ std::vector<ZoneError> list_zone_errors(const BalanceContext& context, SampleInd
         const Eigen::Array2d flows_mva(flow_mva.imag(), flow_mva.real());
         errors[zone].flow_variances += (reactance_error_share * flows_mva).square() +
                                        (coupling_error_share * flows_mva.reverse()).square();
-        // A lost source has fed the line with an unknown flow, whose Mvar losses have gone too.
+        // The flow that the line carried before, and so its change of Mvar losses, is uncertain.
         errors[zone].flow_variances[1] +=
-            std::pow(2 * flow_mva.imag() * flow_mva.imag() / mw_per_rad, 2);
+            std::pow(flow_mva.imag() * flow_mva.imag() / mw_per_rad, 2);
         errors[zone].noise_variances += std::pow(noise_pu * mw_per_rad, 2);
       }
     }
@@ -81,7 +92,7 @@ std::vector<ZoneError> list_zone_errors(const BalanceContext& context, SampleInd
     variances[1] += std::pow(load_mvar_gain * start.loads_mw[bus] * changes[bus].real(), 2);
   }
   for (std::size_t unit = 0; unit < start.units.size(); ++unit) {
-    if (context.units.is_online(unit, before) && !context.units.is_metered(end, unit)) {
+    if (context.units.is_online(unit, before)) {
       errors[zones[to_index(context.grid.units[unit].bus)]] = {};
     }
   }

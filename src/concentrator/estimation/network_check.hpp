@@ -14,7 +14,7 @@ Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleInd
 
 /// How far the phasors' change from sample `before` to the samples from `first` to `last` is from
 /// Kirchhoff's law: the standard errors that more buses exceed than any real event affects. It
-/// omits the buses of modelled units. Returns nothing if that leaves too few, or a sample is
+/// omits the buses of units. Returns nothing if that leaves too few, or a sample is
 /// missing.
 std::optional<double> measure_network_misfit(const BalanceContext& context, SampleIndex before,
                                              SampleIndex first, SampleIndex last);

@@ -36,7 +36,7 @@ struct PowerStep {
   bool may_be_trip = false;   ///< Its zone has an unmetered unit, which may have just started.
   bool may_return = true;     ///< A fault may have stopped inverters at its bus.
   bool is_gradual = false;  ///< It has no jump of phase, so it is part of a ramp or an oscillation.
-  bool has_switched_line = false;  ///< The flows show as much power arriving at another bus.
+  bool has_switched_line = false;  ///< The flows show, or may hide, that a line has switched.
   bool is_final = false;
 
   /// Whether both may have been at the same bus.

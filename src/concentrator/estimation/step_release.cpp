@@ -48,6 +48,13 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   if (step.has_switched_line && !is_large) {
     return false;
   }
+  // So does a trip, by more than the filter expects of a line whose resistance is not given.
+  if (!is_large && !is_sized &&
+      std::ranges::any_of(estimator.get_trips(), [&](const TrippedUnit& trip) {
+        return std::abs(trip.index - step.first_index) < schedule.jump_count;
+      })) {
+    return false;
+  }
   // An oscillation moves the playback, but keeps frequency in the steady band.
   if (step.has_switched_line || step.is_gradual) {
     return outlasts_fault && (outlasts_return || !step.follows_fault) && has_fallen && total.is_low;

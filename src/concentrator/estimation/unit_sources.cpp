@@ -171,10 +171,16 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
     }
     if (is_running) {
       const float noise_mw = max_noise_share / 4 * grid.units[unit].rating_mva;
+      // A sag scales the meter's reading at once, and lasts until it is known as a fault.
+      const auto bus = static_cast<Eigen::Index>(to_index(grid.units[unit].bus));
+      const BalanceSample& earlier =
+          history.end()[-std::min<std::ptrdiff_t>(lookback_count, std::ssize(history))];
+      const auto dip_mw = static_cast<float>(
+          std::abs((sample.voltages_pu[bus] - earlier.voltages_pu[bus]) * values.meter.mw));
       const float error_ratio =
-          (inertial_error_share * values.swing_mw + values.upset_mw) / noise_mw;
+          (inertial_error_share * values.swing_mw + values.upset_mw + dip_mw) / noise_mw;
       record.offset_mva +=
-          meter_gain / (1 + 100 * error_ratio * error_ratio) *
+          (is_upset ? 0 : meter_gain) / (1 + 100 * error_ratio * error_ratio) *
           (std::complex(values.meter.mw, values.meter.mvar) - values.get_model_mva());
     } else {
       record.offset_mva.real(offset_retention * record.offset_mva.real());
