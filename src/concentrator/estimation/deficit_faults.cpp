@@ -38,6 +38,9 @@ constexpr double cleared_share = 0.3;
 /// Losses, trips and switched lines stay under 1.7. Phasors with a larger misfit obey no network.
 constexpr double max_network_misfit = 1.9;
 
+/// The errors that a whole fault leaves stay under this, and nine sags in ten pass it.
+constexpr double certain_network_misfit = 3;
+
 /// Modelled rotors leave their buses by all of their change of speed after a jump of phase that
 /// moves no power, and by none of it after a loss.
 constexpr double max_slip_share = 0.5;
@@ -47,6 +50,9 @@ constexpr double min_clearing_rise_pu = 2 * min_dip_pu;
 
 /// Stalled motors and tripped units leave a smaller dip after a clearing.
 constexpr double max_recovery_dip_pu = 0.7;
+
+/// The history must still hold the samples before a series of faults when it ends.
+constexpr int max_fault_series_count = FleetTrace::max_frame_count * 3 / 4;
 
 /// A sag shows within this many samples after its jump. A later one is another step.
 constexpr int max_sag_age = 3;
@@ -115,14 +121,17 @@ bool DeficitEstimator::detect_sag(PowerStep& step, const BusResiduals& residuals
   const double dip_pu =
       -compute_phasor_changes(history, step.before_index, newest).real().minCoeff();
   if (step.kind == Kind::cleared) {
-    // Openings, a loss or the end of another sag have raised the voltage.
+    // Openings, a loss or the end of another sag may have raised the voltage.
     const SampleIndex duration = newest - step.first_index;
+    const bool is_low = get_trace().get_sustained_deviation_hz() < -schedule_.low_fall_hz;
     const bool is_distorted =
         duration < ShedSchedule::max_fault_count
-            ? misfit > max_network_misfit * (opened_mw > get_resolution_mw() ? 1 : 1.5)
-            : misfit > max_network_misfit && dip_pu > 1 - options_.undervoltage_pu;
-    const bool continues = duration < ShedSchedule::lasting_loss_count &&
-                           (is_distorted || dip_pu > max_recovery_dip_pu);
+            ? misfit > (opened_mw > get_resolution_mw() ? max_network_misfit : certain_network_misfit)
+            : dip_pu > 1 - options_.undervoltage_pu && (misfit > max_network_misfit || !is_low);
+    // Nothing can be sized meanwhile, so the wait is long only while frequency needs no shed.
+    const bool continues =
+        duration < (is_low ? ShedSchedule::lasting_loss_count : max_fault_series_count) &&
+        (is_distorted || dip_pu > max_recovery_dip_pu);
     if (continues) {
       step.kind = Kind::fault;
       step.last_index = newest;
