@@ -126,7 +126,8 @@ bool DeficitEstimator::detect_sag(PowerStep& step, const BusResiduals& residuals
     const bool is_low = get_trace().get_sustained_deviation_hz() < -schedule_.low_fall_hz;
     const bool is_distorted =
         duration < ShedSchedule::max_fault_count
-            ? misfit > (opened_mw > get_resolution_mw() ? max_network_misfit : certain_network_misfit)
+            ? misfit >
+                  (opened_mw > get_resolution_mw() ? max_network_misfit : certain_network_misfit)
             : dip_pu > 1 - options_.undervoltage_pu && (misfit > max_network_misfit || !is_low);
     // Nothing can be sized meanwhile, so the wait is long only while frequency needs no shed.
     const bool continues =

@@ -1,25 +1,7 @@
-#include <fmt/format.h>
-#include <gmock/gmock.h>
-
-#include "concentrator/decision/fleet_rig.hpp"
+#include "concentrator/decision/closed_loop.hpp"
 
 namespace zomara {
 namespace {
-
-Verdict run_events(std::string_view events, bool has_meters = true,
-                   std::string_view dispatch = "peak") {
-  return FleetRig(parse_scenario(fmt::format("duration_s = 14\ndispatch = '{}'\n"
-                                             "system = {{unit_meters = {}, backup_trip = true}}\n"
-                                             "event = [{}]",
-                                             dispatch, has_meters, events),
-                                 "case.toml"))
-      .run_scenario();
-}
-
-MATCHER(HoldsPromises, "") {
-  *result_listener << format_verdict(arg);
-  return arg.is_passed();
-}
 
 constexpr std::string_view largest_trip = "{at_s = 1.507, type = 'unit_trip', unit = 'G01'}";
 

@@ -28,7 +28,8 @@ std::vector<BalanceEquation> make_equations(const auto& get_surplus_mw) {
 
 std::optional<Oscillation> fit_against_steady_level(std::span<const BalanceEquation> equations,
                                                     std::span<const LevelJump> jumps = {}) {
-  return fit_oscillation(equations, jumps, load_mw, {}, fit_levels(equations, jumps).log_likelihood);
+  return fit_oscillation(equations, jumps, load_mw, {},
+                         fit_levels(equations, jumps).log_likelihood);
 }
 
 TEST(FitOscillation, SizesAJumpInAGrowingOscillation) {
@@ -50,9 +51,9 @@ TEST(FitOscillation, SizesAJumpInAGrowingOscillation) {
 
 TEST(FitOscillation, FindsNoneInARampOrInNoise) {
   for (const double mw_per_s : {0, 3, 30}) {
-    EXPECT_FALSE(fit_against_steady_level(make_equations(
-        [mw_per_s](double time_s) { return mw_per_s * std::max(0.0, time_s - 2); })))
-        << mw_per_s;
+    EXPECT_FALSE(fit_against_steady_level(make_equations([mw_per_s](double time_s) {
+      return mw_per_s * std::max(0.0, time_s - 2);
+    }))) << mw_per_s;
   }
 }
 

@@ -1,0 +1,99 @@
+#include "concentrator/decision/closed_loop.hpp"
+
+namespace zomara {
+namespace {
+
+/// Each test runs with unit meters and without.
+class StepClassification : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(UnitMeters, StepClassification, testing::Bool());
+
+std::string format_sag(double at_s, std::string_view substation, double voltage_pu,
+                       double phase_deg, double duration_s) {
+  return fmt::format(
+      "{{at_s = {}, type = 'voltage_sag', substation = '{}', voltage_pu = {}, phase_deg = {}, "
+      "duration_s = {}}}",
+      at_s, substation, voltage_pu, phase_deg, duration_s);
+}
+
+std::string format_loss(double at_s, std::string_view substation, double mw) {
+  return fmt::format("{{at_s = {}, type = 'generation_loss', substation = '{}', mw = {}}}", at_s,
+                     substation, mw);
+}
+
+double get_relief_ms(const Verdict& verdict) {
+  return verdict.incidents.at(0).relief_ms.at(0).value();
+}
+
+TEST_P(StepClassification, AShallowSagIsNoLossEvenWhereASourceCouldExplainIt) {
+  // The source produces from the start, and is lost only after the sag has been judged.
+  const Verdict verdict = run_events(
+      format_sag(1.5, "S20", 0.94, -25, 0.3) + "," + format_loss(3.5, "S20", 150), GetParam());
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(get_relief_ms(verdict), 300);
+}
+
+TEST_P(StepClassification, SizesALossAtEitherEdgeOfASagSoonAfterItsClearing) {
+  for (const double loss_s : {1.505, 1.62, 1.745}) {
+    const Verdict verdict = run_events(
+        format_sag(1.5, "S24", 0.5, -20, 0.25) + "," + format_loss(loss_s, "S05", 110), GetParam());
+    ASSERT_THAT(verdict, HoldsPromises()) << loss_s;
+    EXPECT_LT(get_relief_ms(verdict), 1100) << loss_s;
+  }
+}
+
+TEST_P(StepClassification, SizesATripByItsOutputBeforeASag) {
+  EXPECT_THAT(run_events(format_sag(1.5, "S16", 0.34, -24.6, 0.32) +
+                             ", {at_s = 1.72, type = 'unit_trip', unit = 'G03'}",
+                         GetParam(), "night"),
+              HoldsPromises());
+}
+
+TEST_P(StepClassification, ALargeSourceIsNoSag) {
+  for (const char* substation : {"S03", "S15", "S34"}) {
+    const Verdict verdict = run_events(format_loss(1.5, substation, 140), GetParam(), "day");
+    EXPECT_LT(get_relief_ms(verdict), 400) << substation;
+  }
+}
+
+TEST_P(StepClassification, OpensNothingForASeriesOfSags) {
+  EXPECT_THAT(
+      run_events(format_sag(1.5, "S04", 0.1, -5, 1) + "," + format_sag(2.3, "S06", 0.2, 20, 1) +
+                     "," + format_sag(3.2, "S17", 0.5, -30, 1),
+                 GetParam()),
+      HoldsPromises());
+}
+
+TEST_P(StepClassification, OpensNothingForTheLossesThatAnOpenLineAdds) {
+  EXPECT_THAT(run_events("{at_s = 1.5, type = 'short_circuit', substation = 'S16', "
+                         "duration_s = 0.07}, {at_s = 1.57, type = 'line_trip', line = 'L16'}",
+                         GetParam()),
+              HoldsPromises());
+  EXPECT_THAT(run_events("{at_s = 1.5, type = 'line_trip', line = 'L16'}", GetParam()),
+              HoldsPromises());
+}
+
+TEST_P(StepClassification, AForcedOscillationOpensNothingAndMisleadsNoLoss) {
+  for (const double period_s : {0.5, 0.9, 2.0}) {
+    const std::string oscillation = fmt::format(
+        "{{at_s = 0.2, type = 'forced_oscillation', substation = 'S04', amplitude_hz = 0.08, "
+        "period_s = {}}}",
+        period_s);
+    EXPECT_THAT(run_events(oscillation + "," + format_loss(3.9, "S21", 70), GetParam()),
+                HoldsPromises())
+        << period_s;
+  }
+}
+
+TEST_P(StepClassification, SizesALossInAGapOrJustAfterIt) {
+  for (const double loss_s : {1.7, 2.05}) {
+    EXPECT_THAT(run_events("{at_s = 1.5, type = 'pause', relays = 'all', duration_s = 0.4}," +
+                               format_loss(loss_s, "S29", 60),
+                           GetParam()),
+                HoldsPromises())
+        << loss_s;
+  }
+}
+
+}  // namespace
+}  // namespace zomara
