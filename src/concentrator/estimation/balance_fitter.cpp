@@ -54,9 +54,10 @@ constexpr double max_ramp_step_mw = 2 * ShedSchedule::min_loss_mw;
 bool is_ramp(const PowerStep& step, const PowerStep& next) {
   const auto is_small = [](const PowerStep& item) {
     return (item.kind == PowerStep::Kind::unlocated || item.kind == PowerStep::Kind::located) &&
-           !item.has_trip && item.size.mean_mw > 0 && item.size.mean_mw < max_ramp_step_mw;
+           !item.has_trip && std::abs(item.size.mean_mw) < max_ramp_step_mw;
   };
-  return is_small(step) && is_small(next) && (step.zone.empty() || next.zone.empty()) &&
+  return is_small(step) && is_small(next) && step.size.mean_mw * next.size.mean_mw > 0 &&
+         (step.zone.empty() || next.zone.empty()) &&
          next.first_index - step.first_index < max_ramp_interval_count;
 }
 
@@ -197,7 +198,8 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
   const auto open_step = std::ranges::find(steps, false, &PowerStep::is_final);
   const SampleIndex newest = history.back().index;
   const bool may_oscillate =
-      oscillation_ || std::any_of(open_step, steps.end(), std::mem_fn(&PowerStep::is_gradual));
+      oscillation_ ||
+      std::any_of(open_step, steps.end(), std::mem_fn(&PowerStep::may_be_oscillation));
   const SampleIndex first =
       std::max((open_step == steps.end() ? newest : open_step->before_index) -
                    (may_oscillate ? oscillation_baseline_count : baseline_count),
@@ -287,7 +289,7 @@ std::optional<SampleIndex> BalanceFitter::update_oscillation(const BalanceContex
   std::vector<LevelJump> sharp_jumps;
   for (std::size_t index = 0; index < jumps.size(); ++index) {
     const PowerStep& step = steps[first_step + index];
-    if (!step.is_gradual) {
+    if (!step.may_be_oscillation()) {
       sharp_jumps.push_back(jumps[index]);
       continue;
     }

@@ -24,6 +24,12 @@ constexpr int offset_count = count_samples(300ms);
 /// A true movement of one bus's angle takes its neighbours at least this share of the way.
 constexpr double min_neighbor_share = 0.25;
 
+/// The period of the slowest swing.
+constexpr int max_swing_count = count_samples(2s);
+
+/// The fault budget.
+constexpr double max_faulty_share = 0.1;
+
 /// A reading is frozen after this many repeats, and valid again after this many agreements.
 constexpr int persistence_count = count_samples(1s);
 constexpr float repeat_tolerance_pu = 1e-5F;
@@ -61,6 +67,13 @@ void BusComparison::remove_outliers(BusFrame& frame, bool is_swinging) {
     return;
   }
   const auto median_hz = select_median<float>(valid_hz);
+  // A weak grid swings for longer than an incident, and one sensor cannot imitate that.
+  is_swinging |= frame.index - swing_index_ < max_swing_count;
+  if (is_swinging && std::ranges::count_if(valid_hz, [median_hz](float deviation_hz) {
+                       return std::abs(deviation_hz - median_hz) > tolerance_hz;
+                     }) > max_faulty_share * static_cast<double>(valid_hz.size()) + 1) {
+    swing_index_ = frame.index;
+  }
   const std::optional<std::size_t> offset_bus =
       is_swinging ? std::nullopt : find_offset_bus(frame, median_hz);
   for (std::size_t index = 0; index < buses_.size(); ++index) {

@@ -33,6 +33,7 @@ class BusComparison {
 
   ShedSchedule schedule_;
   std::vector<Bus> buses_;
+  SampleIndex swing_index_ = to_sample_index(distant_past);  ///< When several buses last swung.
 };
 
 }  // namespace zomara

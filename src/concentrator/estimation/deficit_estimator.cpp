@@ -17,6 +17,9 @@ constexpr double min_unread_drift_share = 0.02;
 /// Voltage relief and governors hide at most the rest of the fall that a loss causes.
 constexpr double min_fall_share = 0.25;
 
+/// Governors then take over, but until then the fall outgrows the wander of frequency.
+constexpr double max_fall_time_s = 1.5;
+
 /// The median slope of this many samples outlasts a jump of phase.
 constexpr int fall_count = count_samples(240ms);
 
@@ -136,7 +139,8 @@ double DeficitEstimator::measure_imbalance_mw(int count) const {
 /// A fault accelerates the machines, so a fall counts only from nominal frequency or below.
 bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw) const {
   const SampleIndex now = get_newest_index();
-  const double elapsed_s = std::min(to_seconds((now - before_index - 2) * sample_period), 1.0);
+  const double elapsed_s =
+      std::min(to_seconds((now - before_index - 2) * sample_period), max_fall_time_s);
   const double earlier_hz =
       get_trace()
           .get_means()

@@ -26,9 +26,6 @@ constexpr double min_pickup_share = 0.2;
 /// A bolted fault takes its neighbours under this voltage.
 constexpr double max_bolted_voltage_pu = 0.5;
 
-/// An open line adds at most this share of the load to the losses, if the grid stays synchronous.
-constexpr double max_switching_load_share = 0.035;
-
 /// An oscillation is fitted again at this interval.
 constexpr int oscillation_period_count = count_samples(200ms);
 
@@ -169,9 +166,8 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
                              {.first_index = step.first_index, .last_index = step.last_index}) <
           max_bolted_voltage_pu;
   step.has_switched_line =
-      (may_hide_line && moved_mw < max_switching_load_share * before.tabled_mw) ||
-      (-flows_mw.minCoeff() > std::max(moved_mw, max_other_flow_share * flow_mw) &&
-       flow_mw > max_flow_share * moved_mw);
+      may_hide_line || (-flows_mw.minCoeff() > std::max(moved_mw, max_other_flow_share * flow_mw) &&
+                        flow_mw > max_flow_share * moved_mw);
   flows_mw[bus] = 0;
   const bool is_located =
       flow_mw > min_flow_share * size_mw &&
@@ -235,7 +231,7 @@ void DeficitEstimator::review_oscillation() {
   if (const std::optional<SampleIndex> first =
           fitter_.update_oscillation(recorder_.get_context(), steps_)) {
     std::erase_if(steps_, [&](const PowerStep& step) {
-      return step.is_gradual && step.last_index >= *first;
+      return step.may_be_oscillation() && step.last_index >= *first;
     });
     fit_steps();
   }

@@ -39,6 +39,8 @@ struct PowerStep {
   bool has_switched_line = false;  ///< The flows show, or may hide, that a line has switched.
   bool is_final = false;
 
+  bool may_be_oscillation() const { return is_gradual && zone.empty(); }
+
   /// Whether both may have been at the same bus.
   bool overlaps(const PowerStep& other) const {
     return std::ranges::find_first_of(zone, other.zone) != zone.end();

@@ -20,8 +20,8 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
       ShedSchedule::undersized_share * schedule.get_standalone_mw(estimator.get_header().load_mw());
   const bool is_large = held.mw > prompt_mw;
   const bool exceeds_switching = held.mw > estimator.get_resolution_mw();
-  const bool exceeds_two_switchings =
-      held.mw > double_switching_ratio * estimator.get_resolution_mw();
+  const double two_switchings_mw = double_switching_ratio * estimator.get_resolution_mw();
+  const bool exceeds_two_switchings = held.mw > two_switchings_mw;
   const bool has_fallen = estimator.has_frequency_fallen(step.before_index, held.mw);
   const bool is_located = !step.zone.empty() && !held.is_remainder;
   const bool is_sized = step.size.sigma_mw < max_error_share * held.mw;
@@ -32,11 +32,15 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   if (step.has_trip && !step.has_certain_trip && !outlasts_fault) {
     return false;
   }
+  // A switched line changes the losses, which is shed only as far as frequency needs it.
+  if (step.has_switched_line && !is_large && !total.is_urgent) {
+    return false;
+  }
   // More than the unmetered sources gave is a resistive fault, load, or a trip that was missed.
   if (held.mw > step.supply_mw + step.size.sigma_mw) {
     const bool is_plain = !step.follows_fault && step.kind != PowerStep::Kind::gap;
     return outlasts_fault && exceeds_switching && has_fallen && !estimator.is_in_fault() &&
-           (step.may_be_trip ||
+           ((step.may_be_trip && (is_large || is_sized)) ||
             (is_large && is_plain && (total.is_urgent || (is_located && total.is_low))));
   }
   // Frequency stays low after a shed, while a fault's errors can still pass for a further loss.
@@ -44,11 +48,8 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
                           (is_sized && estimator.is_frequency_falling(held.mw)))) {
     return true;
   }
-  // A switched line changes the losses, which is shed only as far as frequency needs it.
-  if (step.has_switched_line && !is_large) {
-    return false;
-  }
-  // So does a trip, by more than the filter expects of a line whose resistance is not given.
+  // A trip changes the line losses, by more than the filter expects of a line whose resistance is
+  // not given.
   if (!is_large && !is_sized &&
       std::ranges::any_of(estimator.get_trips(), [&](const TrippedUnit& trip) {
         return std::abs(trip.index - step.first_index) < schedule.jump_count;
@@ -60,9 +61,12 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
     return outlasts_fault && (outlasts_return || !step.follows_fault) && has_fallen && total.is_low;
   }
   if (step.follows_fault || held.is_remainder) {
-    return has_fallen &&
-           (outlasts_return ? exceeds_two_switchings || (exceeds_switching && total.is_low)
-                            : is_located && is_large && !step.may_return);
+    // What remains of a loss is no switching, and is shed once a feeder can resolve it.
+    const bool remains_of_loss = !step.zone.empty() && step.size.mean_mw > two_switchings_mw &&
+                                 held.mw > estimator.get_resolution_mw() / 2;
+    return has_fallen && (outlasts_return ? exceeds_two_switchings || remains_of_loss ||
+                                                (exceeds_switching && total.is_low)
+                                          : is_located && is_large && !step.may_return);
   }
   if (step.kind == PowerStep::Kind::gap) {
     return exceeds_switching && has_fallen && is_sized;
@@ -71,8 +75,9 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
       (is_located || (age >= schedule.confirmation_count && !step.may_return))) {
     return true;
   }
-  return outlasts_fault && ((is_located && step.has_pickup && exceeds_switching &&
-                             (has_fallen || total.is_shedding)) ||
+  // The openings of a shed can hide the rotors' pickup and the fall.
+  return outlasts_fault && ((is_located && exceeds_switching &&
+                             ((step.has_pickup && has_fallen) || total.is_shedding)) ||
                             (has_fallen && (total.mw > prompt_mw || total.is_low ||
                                             (outlasts_return && exceeds_two_switchings))));
 }

@@ -34,11 +34,12 @@ TEST_P(StepClassification, AShallowSagIsNoLossEvenWhereASourceCouldExplainIt) {
 }
 
 TEST_P(StepClassification, SizesALossAtEitherEdgeOfASagSoonAfterItsClearing) {
+  // The sag is too far from the source to stop it, so the loss will not return.
   for (const double loss_s : {1.505, 1.62, 1.745}) {
     const Verdict verdict = run_events(
-        format_sag(1.5, "S24", 0.5, -20, 0.25) + "," + format_loss(loss_s, "S05", 110), GetParam());
+        format_sag(1.5, "S16", 0.7, -20, 0.25) + "," + format_loss(loss_s, "S29", 110), GetParam());
     ASSERT_THAT(verdict, HoldsPromises()) << loss_s;
-    EXPECT_LT(get_relief_ms(verdict), 1100) << loss_s;
+    EXPECT_LT(get_relief_ms(verdict), GetParam() ? 500 : 1500) << loss_s;
   }
 }
 
