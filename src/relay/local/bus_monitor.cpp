@@ -18,10 +18,8 @@ constexpr double min_loss_step_pu = 0.015;
 /// A shed of 1% of the load causes about this pulse of frequency.
 constexpr double min_shed_pulse_hz = 0.015;
 
-// Differences of levels this far apart show the swings between machines, at 0.8 to 2 Hz. A check's
-// error is then this RoCoF for each Hz of their second difference.
+/// The second difference of levels this far apart is about the amplitude of a swing near 1 Hz.
 constexpr int swing_lag_count = count_samples(200ms);
-constexpr double swing_error_per_s = 0.65;
 
 /// A sample inside the steady band cancels this many below it.
 constexpr int steady_sample_weight = 4;
@@ -115,7 +113,7 @@ std::optional<SampleIndex> BusMonitor::find_shed_jump(SampleIndex oldest) const 
   return std::nullopt;
 }
 
-double BusMonitor::measure_swing_error_mw(const SwingModel& model, SampleIndex first) const {
+double BusMonitor::measure_swing_hz(SampleIndex first) const {
   double sum = 0;
   int count = 0;
   for (SampleIndex index = first + swing_lag_count; index + swing_lag_count <= get_now();
@@ -127,7 +125,7 @@ double BusMonitor::measure_swing_error_mw(const SwingModel& model, SampleIndex f
       ++count;
     }
   }
-  return swing_error_per_s * std::sqrt(sum / std::max(count, 1)) * model.get_inertia(get_now());
+  return std::sqrt(sum / std::max(count, 1));
 }
 
 double BusMonitor::find_level_hz(SampleIndex last) const {

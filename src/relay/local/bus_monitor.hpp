@@ -51,8 +51,8 @@ class BusMonitor {
   /// window suppresses swings. It is 0 if no sample is valid.
   double measure_imbalance_mw(const SwingModel& model, SampleIndex first, SampleIndex last) const;
 
-  /// The standard error that swings leave in that measurement, from `first` to the newest sample.
-  double measure_swing_error_mw(const SwingModel& model, SampleIndex first) const;
+  /// About the amplitude of the swings between machines, from `first` to the newest sample.
+  double measure_swing_hz(SampleIndex first) const;
 
  private:
   /// How far `member` has left the line of the samples before the jump at `index`, by `last`.

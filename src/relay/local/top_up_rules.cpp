@@ -13,12 +13,18 @@ constexpr double overshoot_share = 0.07;
 constexpr double first_check_sigma = overshoot_share / 2;
 constexpr double later_check_sigma = 0.02;
 
+/// A swing leaves an error of this RoCoF in a check, for each Hz of its amplitude.
+constexpr double swing_error_per_s = 0.65;
+
 /// A fleet that works leaves at most the tolerance of 10%, and a check measures that to 3%.
 constexpr double max_fleet_remainder_share = 0.13;
 
 /// This much of the tolerance may be spent to keep frequency in the steady band. The rest is for
 /// the error of the remainder.
 constexpr double recovery_excess_share = 0.06;
+
+/// The band applies to every bus, and the worst swings about this many times as far as most.
+constexpr double worst_swing_ratio = 1.5;
 
 /// The share of the position that is open.
 double get_open_ratio(const RuleContext& context) {
@@ -49,7 +55,8 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
           loss.sized_mw,
           {context.measure_imbalance_mw(first, context.now) - baseline_mw -
                (is_first_check ? overshoot_share * open_mw : 0),
-           context.bus.measure_swing_error_mw(incident.model, first)},
+           swing_error_per_s * context.bus.measure_swing_hz(first) *
+               incident.model.get_inertia(context.now)},
           is_first_check ? first_check_sigma : later_check_sigma,
           context.failed_share > 0 ? 0 : 1 - min_certainty};
 }
@@ -122,8 +129,9 @@ std::optional<RuleResult> apply_recovery_rule(const RuleContext& context) {
   }
   const double room_mw =
       (1 + recovery_excess_share) * incident.loss.exact_position_mw - incident.position_mw;
-  const double mw = incident.model.compute_recovery_mw(
-      context.bus.get_trace(), first, make_incident_goal(incident.loss.onset_index, now, room_mw));
+  RecoveryGoal goal = make_incident_goal(incident.loss.onset_index, now, room_mw);
+  goal.margin_hz += worst_swing_ratio * context.bus.measure_swing_hz(now - check_count);
+  const double mw = incident.model.compute_recovery_mw(context.bus.get_trace(), first, goal);
   return RuleResult{LocalRule::recovery, incident.position_mw + mw};
 }
 
