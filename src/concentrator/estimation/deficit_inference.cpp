@@ -218,9 +218,12 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
     }
   }
   const TripScore& best = get_score(mask);
+  // No replay repairs the models after a series of faults, so frequency must confirm them.
+  const bool is_plausible = step.last_index - step.first_index <= ShedSchedule::max_fault_count ||
+                            has_frequency_fallen(step.before_index, best.output_mw / 2);
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
     const unsigned bit = 1U << index;
-    if ((mask & bit) != 0 &&
+    if ((mask & bit) != 0 && is_plausible &&
         is_trip_certain(step, describe_trip(step, step.candidates[index], best.output_mw), best,
                         get_score(mask ^ bit), schedule_)) {
       certain_mask |= bit;

@@ -62,7 +62,8 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   }
   if (step.follows_fault || held.is_remainder) {
     // What remains of a loss is no switching, and is shed once a feeder can resolve it.
-    const bool remains_of_loss = !step.zone.empty() && step.size.mean_mw > two_switchings_mw &&
+    const bool remains_of_loss = !step.zone.empty() && is_sized &&
+                                 step.size.mean_mw > two_switchings_mw &&
                                  held.mw > estimator.get_resolution_mw() / 2;
     return has_fallen && (outlasts_return ? exceeds_two_switchings || remains_of_loss ||
                                                 (exceeds_switching && total.is_low)
