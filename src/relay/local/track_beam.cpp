@@ -19,8 +19,9 @@ constexpr EventStep clearing_by_line{EventOutcome::other, 1, 0.02F, 0.1};
 /// The probability that something which was not simulated begins at one sample.
 constexpr double release_probability = 0.02;
 
-/// A shed has later rounds and a fault a reclosing, but a return of generation has no sequel.
-constexpr double return_release_probability = 0.0003;
+/// A shed has later rounds, and a clearing a reclosing. But a return of generation has no sequel,
+/// and a fault rarely clears unseen.
+constexpr double rare_release_probability = 0.0003;
 
 /// A response from a few simulations is too sure of itself, so its likelihood has this exponent
 /// when losses are compared.
@@ -140,9 +141,11 @@ void TrackBeam::find_best(SampleIndex now) {
 }
 
 void TrackBeam::release_track(const ResponseTrack& track) {
-  const bool is_return = is_loss(*track.get_source().hypothesis) && !track.is_lasting_loss();
+  const wire::Hypothesis& source = *track.get_source().hypothesis;
+  const bool is_rare = is_loss(source) ? !track.is_lasting_loss()
+                                       : source.is_short_circuit() && track.get_step_count() == 0;
   const double gain = track.get_score() - swing_score_ +
-                      std::log(is_return ? return_release_probability : release_probability);
+                      std::log(is_rare ? rare_release_probability : release_probability);
   if (!track.is_lasting_loss()) {
     other_gain_ = std::max(other_gain_, gain);
   } else if (track.get_step_count() > 0) {  // With no shed, only the trace shows that a loss lasts.
