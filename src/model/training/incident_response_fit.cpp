@@ -220,7 +220,8 @@ void simulate_batch(std::span<const AcCase> cases, const wire::Hypothesis& sourc
 
 void remove_failed_trials(std::vector<Trial>& trials) {
   std::erase_if(trials, [](const Trial& trial) {
-    return trial.shed.size() == 0 || !std::isfinite(trial.shed.sum() + trial.surplus_share);
+    return trial.shed.size() == 0 ||
+           !std::isfinite(trial.loss.sum() + trial.shed.sum() + trial.surplus_share);
   });
   if (trials.empty()) {
     return;
