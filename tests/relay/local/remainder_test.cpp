@@ -32,6 +32,18 @@ TEST(Remainder, FollowsAMeasurementThatContradictsEveryExplanation) {
               0.5);
 }
 
+TEST(Remainder, TrustsAMeasurementLessInASwing) {
+  const LossBelief belief = make_unit_belief(100, 0);
+  EXPECT_GT(estimate_remainder_mw(belief, {{100, 3}, 100, {25, 0}, 0.02}), 20);
+  EXPECT_LT(estimate_remainder_mw(belief, {{100, 3}, 100, {25, 15}, 0.02}), 3);
+}
+
+TEST(Remainder, AllowsForAShortfallOfOpenings) {
+  const LossBelief belief = make_unit_belief(100, 0);
+  EXPECT_LT(estimate_remainder_mw(belief, {{100, 2}, 100, {12}, 0.02, 0}), 3.5);
+  EXPECT_GT(estimate_remainder_mw(belief, {{100, 2}, 100, {12}, 0.02, 0.1}), 6);
+}
+
 RC_GTEST_PROP(Remainder, LiesBetweenTheExpectedAndTheMeasuredOne, ()) {
   const double loss_mw = *rc::gen::inRange(20, 200);
   const double opened_mw = *rc::gen::inRange(0, 220);
