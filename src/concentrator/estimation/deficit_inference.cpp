@@ -210,9 +210,9 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
   // A part of a station that has tripped as a whole explains no more than none of it.
   const unsigned all = (1U << step.candidates.size()) - 1;
   for (const unsigned start : {mask, 0U, all}) {
-    mask = std::ranges::max(
-        {mask, search_masks(start, step.candidates.size(), get_log_odds, are_alternatives)}, {},
-        get_log_odds);
+    const unsigned found =
+        search_masks(start, step.candidates.size(), get_log_odds, are_alternatives);
+    mask = get_log_odds(found) > get_log_odds(mask) ? found : mask;
     if (mask != 0 && get_score(mask).is_explained && get_log_odds(mask) > get_log_odds(0)) {
       break;
     }

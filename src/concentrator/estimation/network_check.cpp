@@ -46,7 +46,7 @@ struct ZoneError {
 };
 
 std::vector<ZoneError> list_zone_errors(const BalanceContext& context, SampleIndex before,
-                                        SampleIndex first, SampleIndex last) {
+                                        SampleIndex first, SampleIndex last, bool is_source_loss) {
   std::optional<BusResiduals> residuals = compute_residuals(context, before, first, last);
   if (!residuals) {
     return {};
@@ -57,7 +57,7 @@ std::vector<ZoneError> list_zone_errors(const BalanceContext& context, SampleInd
   const double supply_mw =
       -sum_injections_mva(context, *find_by_index(context.history, before)).real().sum();
   if (const double mw = std::min(flow_mw, supply_mw / min_delivered_share);
-      mw > ShedSchedule::min_loss_mw) {
+      is_source_loss && mw > ShedSchedule::min_loss_mw) {
     residuals =
         compute_residuals(context, before, first, last,
                           mw * Eigen::VectorXd::Unit(residuals->drawn_mva.size(), source_bus));
@@ -131,18 +131,24 @@ Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleInd
 
 std::optional<double> measure_network_misfit(const BalanceContext& context, SampleIndex before,
                                              SampleIndex first, SampleIndex last) {
-  std::vector<ZoneError> errors = list_zone_errors(context, before, first, last);
-  if (!compute_misfit(errors, 1)) {
-    return std::nullopt;
-  }
-  // A zone that the step has not reached says nothing.
-  std::erase_if(errors, [](const ZoneError& error) {
-    return (error.flow_variances < error.noise_variances / 4).all();
-  });
   // Lost reports and oscillations add to the noise, as the samples before the step show.
   const double earlier_misfit =
-      compute_misfit(list_zone_errors(context, 2 * before - last, before, before), 1).value_or(0);
-  return compute_misfit(errors, std::max(1.0, earlier_misfit)).value_or(0);
+      compute_misfit(list_zone_errors(context, 2 * before - last, before, before, false), 1)
+          .value_or(0);
+  // The step may be a trip, while the source runs on elsewhere.
+  double misfit = std::numeric_limits<double>::max();
+  for (const bool is_source_loss : {false, true}) {
+    std::vector<ZoneError> errors = list_zone_errors(context, before, first, last, is_source_loss);
+    if (!compute_misfit(errors, 1)) {
+      return std::nullopt;
+    }
+    // A zone that the step has not reached says nothing.
+    std::erase_if(errors, [](const ZoneError& error) {
+      return (error.flow_variances < error.noise_variances / 4).all();
+    });
+    misfit = std::min(misfit, compute_misfit(errors, std::max(1.0, earlier_misfit)).value_or(0));
+  }
+  return misfit;
 }
 
 std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, SampleIndex before,

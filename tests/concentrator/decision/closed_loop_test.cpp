@@ -25,6 +25,14 @@ TEST(ClosedLoop, FindsAnUnmeteredTripByPlayback) {
   EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 200);
 }
 
+TEST(ClosedLoop, RelievesAnUnmeteredTripPromptlyBesideADistantSource) {
+  const Verdict verdict = run_events(
+      "{at_s = 1.39, type = 'unit_trip', unit = 'G01'},"
+      "{at_s = 3.39, type = 'generation_loss', substation = 'S39', mw = 169}",
+      false);
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 300);
+}
+
 TEST(ClosedLoop, OpensNothingForAFaultThatDrawsAsMuchAsATrip) {
   EXPECT_THAT(run_events("{at_s = 2.29, type = 'short_circuit', substation = 'S02', "
                          "resistance_pu = 0.5, reactance_pu = 0.1, duration_s = 0.2}",
