@@ -78,7 +78,8 @@ void ShedLedger::record_opening(FeederRecord& record, SampleIndex previous_index
           ? std::min(index, shed_index)
           : index;
   record.is_manual = record.switch_time >= to_sample_time(previous_index) - report_timeout_;
-  record.has_opened_alone = record.round_expiry + opening_time_ < to_sample_time(previous_index);
+  record.has_opened_alone =
+      record.was_late || record.round_expiry + opening_time_ < to_sample_time(previous_index);
   if (to_sample_time(previous_index) <= distant_past) {
     record.opening_index = previous_index;
   } else if (!record.is_manual) {

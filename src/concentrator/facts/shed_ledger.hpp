@@ -36,7 +36,7 @@ struct LedgerEntry {
   bool is_overdue = false;    ///< It should have answered a round by now, so no other may cover it.
   bool is_reporting = false;  ///< Its own relay is heard.
   bool is_moving = false;     ///< It is opening, or its opening is still in the phasor filter.
-  bool has_acted_alone = false;    ///< Its relay has commanded it with no round.
+  bool has_acted_alone = false;    ///< Its relay has commanded it, and was not known to follow.
   bool is_recent_opening = false;  ///< That has just happened.
 };
 
@@ -93,7 +93,7 @@ class ShedLedger {
     bool was_late = false;                     ///< At that round.
     std::optional<SampleIndex> opening_index;  ///< While it is open.
     bool is_manual = false;                    ///< An operator caused that opening.
-    bool has_opened_alone = false;             ///< No round caused it.
+    bool has_opened_alone = false;             ///< Its relay was not known to follow a round.
     /// When a round first passed its rank since its breaker was last read.
     std::optional<SampleIndex> passed_index;
   };
