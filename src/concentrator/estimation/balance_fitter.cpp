@@ -83,6 +83,15 @@ void BalanceFitter::set_unread_load(SampleIndex index, const UnreadLoad& load) {
 bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size_t first_step,
                                    double max_mw) {
   std::vector<Source> sources;
+  // The newest step has measured the sources that outlast the others.
+  const auto end = steps.rend() - static_cast<std::ptrdiff_t>(first_step);
+  const auto site = std::find_if(steps.rbegin(), end, [](const PowerStep& step) {
+    return step.site_mw != 0 && step.likely_bus && !step.has_trip;
+  });
+  if (site != end && std::abs(site->site_mw) > ShedSchedule::min_loss_mw) {
+    sources.push_back({static_cast<Eigen::Index>(*site->likely_bus), site->site_mw, 0,
+                       std::numeric_limits<SampleIndex>::max()});
+  }
   for (std::size_t step_index = first_step; step_index < steps.size(); ++step_index) {
     const PowerStep& step = steps[step_index];
     const double mw = std::clamp(step.size.mean_mw, -max_mw, max_mw);

@@ -292,6 +292,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   }
   review_trips();
   review_oscillation();
+  merge_unresolved_steps();
 }
 
 }  // namespace zomara

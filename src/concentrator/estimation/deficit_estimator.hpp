@@ -93,6 +93,8 @@ class DeficitEstimator {
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);
   std::optional<SampleIndex> detect_step() const;
   void classify_step(PowerStep& step);
+  double measure_abruptness_mw(SampleIndex index) const;
+  bool has_hidden_jump() const;
   bool is_gradual(const PowerStep& step) const;
   void review_oscillation();
   double sum_moved_mw(const PowerStep& step) const;
@@ -104,6 +106,7 @@ class DeficitEstimator {
   void begin_fault();
   void track_fault(PowerStep& step);
   void replay_fault();
+  void merge_unresolved_steps();
 
   PowerEstimate predict_output(const UnitStates& states, std::uint32_t unit,
                                const BalanceSample& sample) const;

@@ -234,7 +234,11 @@ void DeficitEstimator::begin_fault() {
 void DeficitEstimator::track_fault(PowerStep& step) {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex newest = history.back().index;
-  const Eigen::VectorXcd changes = compute_phasor_changes(history, newest - 2, newest);
+  Eigen::VectorXcd changes = compute_phasor_changes(history, newest - 2, newest);
+  // A voltage that becomes too low to read is replaced by that of the neighbours.
+  for (Eigen::Index bus = 0; bus < changes.size(); ++bus) {
+    changes[bus] *= history.back().is_missing[bus] && !history.end()[-3].is_missing[bus] ? 0 : 1;
+  }
   const Eigen::VectorXd dips_pu =
       (-compute_phasor_changes(history, step.before_index, newest - 2).real()).cwiseMax(0);
   const bool has_recovered = changes.real().dot(dips_pu) > cleared_share * dips_pu.squaredNorm();
@@ -258,6 +262,31 @@ void DeficitEstimator::track_fault(PowerStep& step) {
     step.kind = Kind::cleared;
     step.last_index = newest + schedule_.jump_count - 2;
     clearing_index_ = newest;
+  }
+}
+
+/// The few upset samples between two steps can size neither, while their sum is well known. The
+/// later step then takes over the earlier one.
+void DeficitEstimator::merge_unresolved_steps() {
+  const auto is_unresolved = [](const PowerStep& step) {
+    return step.follows_fault && !step.is_final && !step.has_trip && step.kind <= Kind::cleared &&
+           step.kind != Kind::fault &&
+           step.size.sigma_mw > max_size_error_share * std::abs(step.size.mean_mw);
+  };
+  for (std::size_t index = 1; index < steps_.size(); ++index) {
+    const PowerStep& earlier = steps_[index - 1];
+    PowerStep& later = steps_[index];
+    if (is_unresolved(earlier) && is_unresolved(later) &&
+        later.before_index - earlier.last_index < ShedSchedule::max_fault_count &&
+        get_newest_index() - later.last_index > ShedSchedule::max_fault_count &&
+        sum_steps(index - 1, index + 1).sigma_mw <
+            std::max(earlier.size.sigma_mw, later.size.sigma_mw)) {
+      later.before_index = earlier.before_index;
+      later.kind = Kind::cleared;
+      later.is_gradual = false;
+      steps_.erase(steps_.begin() + static_cast<std::ptrdiff_t>(index) - 1);
+      return fit_steps();
+    }
   }
 }
 

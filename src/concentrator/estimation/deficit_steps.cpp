@@ -26,6 +26,9 @@ constexpr double min_pickup_share = 0.2;
 /// A bolted fault takes its neighbours under this voltage.
 constexpr double max_bolted_voltage_pu = 0.5;
 
+/// The false swing of an upset model has a third difference of less than this share of its error.
+constexpr double upset_abruptness_share = 0.1;
+
 /// An oscillation is fitted again at this interval.
 constexpr int oscillation_period_count = count_samples(200ms);
 
@@ -101,6 +104,7 @@ std::optional<SampleIndex> DeficitEstimator::detect_step() const {
       }
     }
   }
+  is_detected |= max_count >= schedule_.jump_count && has_hidden_jump();
   return is_detected ? std::optional(newest - onset_age) : std::nullopt;
 }
 
@@ -186,30 +190,65 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
   if (step.kind != Kind::cleared) {
     step.kind = is_located ? Kind::located : Kind::unlocated;
   }
+  const double other_supply_mw =
+      -sum_injections_mva(recorder_.get_context(), before).real().sum() - size_mw;
+  const bool is_source = !step.has_trip && step.size.mean_mw > 0 && flow_mw > get_resolution_mw() &&
+                         flows_mw.maxCoeff() < max_other_flow_share * flow_mw;
+  step.site_mw = is_source && other_supply_mw > get_resolution_mw()
+                     ? estimate_site_mw(recorder_.get_context(), step, bus,
+                                        is_located ? size_mw : flow_mw, other_supply_mw)
+                     : 0;
   step.may_return = find_lowest_voltage_pu(recorder_.get_history(), step) < fault_voltage_ratio;
 }
 
-/// A jump has a third difference of about its own size, and an oscillation of 3 Hz has a fifteenth
-/// of its amplitude. Only the playback oscillates, so a step that meters measure is never gradual.
+/// The third difference of the modelled rotors' power at sample `index`, or NaN after a gap. That
+/// of a jump is about its own size, and that of an oscillation of 3 Hz is a fifteenth of its
+/// amplitude.
+double DeficitEstimator::measure_abruptness_mw(SampleIndex index) const {
+  const int stride = std::max(1, schedule_.jump_count - 2);
+  const SampleIndex first = index - 3 * stride;
+  double sum_mw = 0;
+  for (SampleIndex next = first; const int weight : {-1, 3, -3, 1}) {
+    const BalanceSample* sample =
+        find_by_index(recorder_.get_history(), std::exchange(next, next + stride));
+    if (sample == nullptr) {
+      return std::nan("");
+    }
+    for (std::size_t unit = 0; unit < sample->units.size(); ++unit) {
+      if (recorder_.get_units().is_online(unit, first)) {
+        sum_mw += weight * sample->units[unit].model.inertial_mw;
+      }
+    }
+  }
+  return std::abs(sum_mw);
+}
+
+/// A fault or a gap can leave the balance too uncertain to show a step, but a model with a wrong
+/// state still answers a jump of phase.
+bool DeficitEstimator::has_hidden_jump() const {
+  const BalanceHistory& history = recorder_.get_history();
+  const BalanceSample& newest = history.back();
+  double upset_mw = 0;
+  for (std::size_t unit = 0; unit < newest.units.size(); ++unit) {
+    if (recorder_.get_units().get_output(newest, unit).source > UnitOutput::Source::meter) {
+      upset_mw += newest.units[unit].upset_mw;
+    }
+  }
+  const BalanceSample& earlier = *std::ranges::lower_bound(
+      history, newest.index - 2 * schedule_.jump_count, {}, &BalanceSample::index);
+  return upset_mw > get_resolution_mw() / 2 && !may_open_unread_ &&
+         earlier.tabled_mw - newest.tabled_mw < get_resolution_mw() / 2 &&
+         earlier.is_missing == newest.is_missing &&
+         measure_abruptness_mw(newest.index) >
+             get_resolution_mw() + upset_abruptness_share * upset_mw;
+}
+
+/// Only the playback oscillates, so a step that meters measure is never gradual.
 bool DeficitEstimator::is_gradual(const PowerStep& step) const {
   const BalanceHistory& history = recorder_.get_history();
-  const auto sum_inertial_mw = [&](SampleIndex index) {
-    const BalanceSample* sample = find_by_index(history, index);
-    double mw = sample == nullptr ? std::nan("") : 0;
-    for (std::size_t unit = 0; sample != nullptr && unit < sample->units.size(); ++unit) {
-      mw += recorder_.get_units().is_online(unit, step.before_index)
-                ? sample->units[unit].model.inertial_mw
-                : 0;
-    }
-    return mw;
-  };
-  const int stride = std::max(1, schedule_.jump_count - 2);
+  const double min_size_mw = std::abs(step.size.mean_mw) - 2 * step.size.sigma_mw;
   for (SampleIndex index = step.first_index; index <= step.last_index + 1; ++index) {
-    const double difference_mw = sum_inertial_mw(index) - 3 * sum_inertial_mw(index - stride) +
-                                 3 * sum_inertial_mw(index - 2 * stride) -
-                                 sum_inertial_mw(index - 3 * stride);
-    if (!(std::abs(difference_mw) <
-          min_pickup_share * (std::abs(step.size.mean_mw) - 2 * step.size.sigma_mw))) {
+    if (!(measure_abruptness_mw(index) < min_pickup_share * min_size_mw)) {
       return false;
     }
   }

@@ -37,6 +37,12 @@ constexpr double voltage_error_share = 0.03;
 /// The logarithm of the odds against a place that is found by chance.
 constexpr double location_log_odds = 2;
 
+/// The standard error of a bus's Mvar, as a share of a lost source's MW.
+constexpr double site_error_share = 0.05;
+
+/// The standard deviation of the share of the other sources that loads a lost one's lines.
+constexpr double site_share_sigma = 0.5;
+
 /// The squared residual of a zone that has no unit, and the variances of its two errors.
 /// Each has the MW and then the Mvar.
 struct ZoneError {
@@ -119,6 +125,18 @@ std::optional<double> compute_misfit(const std::vector<ZoneError>& errors, doubl
   return std::sqrt(*quantile);
 }
 
+/// By bus: 0 if it has a modelled unit, whose Mvar are uncertain, and otherwise 1.
+Eigen::VectorXd mask_modelled_buses(const BalanceContext& context) {
+  const BalanceSample& newest = context.history.back();
+  Eigen::VectorXd mask = Eigen::VectorXd::Ones(newest.voltages_pu.size());
+  for (std::size_t unit = 0; unit < newest.units.size(); ++unit) {
+    if (context.units.get_output(newest, unit).source > UnitOutput::Source::meter) {
+      mask[to_index(context.grid.units[unit].bus)] = 0;
+    }
+  }
+  return mask;
+}
+
 }  // namespace
 
 Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleIndex from,
@@ -164,12 +182,7 @@ std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, Sam
   };
   const BalanceSample& start = *find_by_index(context.history, before);
   const BalanceSample& end = context.history.back();
-  Eigen::VectorXd weights = Eigen::VectorXd::Ones(end.voltages_pu.size());
-  for (std::size_t unit = 0; unit < end.units.size(); ++unit) {
-    if (context.units.get_output(end, unit).source > UnitOutput::Source::meter) {
-      weights[to_index(context.grid.units[unit].bus)] = 0;
-    }
-  }
+  const Eigen::VectorXd weights = mask_modelled_buses(context);
   const Eigen::VectorXd end_mvar = compute_drawn_mvar(end, 0, 0);
   const auto compute_changes_mvar = [&](Eigen::Index bus, double source_mw) -> Eigen::VectorXd {
     return (end_mvar - compute_drawn_mvar(start, bus, source_mw)).cwiseProduct(weights);
@@ -191,6 +204,27 @@ std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, Sam
     }
   }
   return best_bus;
+}
+
+double estimate_site_mw(const BalanceContext& context, const PowerStep& step, Eigen::Index bus,
+                        double mw, double other_mw) {
+  Eigen::VectorXd mask = mask_modelled_buses(context);
+  // An error of R/X leaves Mvar at the bus itself.
+  mask[bus] = 0;
+  const auto compute_drawn_mvar = [&](double site_mw) -> Eigen::VectorXd {
+    return compute_residuals(context, step.before_index, step.last_index + 1,
+                             context.history.back().index,
+                             (mw + site_mw) * Eigen::VectorXd::Unit(mask.size(), bus))
+        .value()
+        .drawn_mva.imag()
+        .cwiseProduct(mask);
+  };
+  const Eigen::VectorXd drawn_mvar = compute_drawn_mvar(0);
+  const Eigen::VectorXd effect_mvar = compute_drawn_mvar(other_mw) - drawn_mvar;
+  const double prior_weight = std::pow(site_error_share * mw / site_share_sigma, 2);
+  return other_mw *
+         std::clamp(-drawn_mvar.dot(effect_mvar) / (effect_mvar.squaredNorm() + prior_weight), -1.0,
+                    1.0);
 }
 
 double measure_slip_hz(const BalanceContext& context, SampleIndex before) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "concentrator/estimation/bus_residuals.hpp"
+#include "concentrator/estimation/power_step.hpp"
 
 namespace zomara {
 
@@ -24,6 +25,11 @@ std::optional<double> measure_network_misfit(const BalanceContext& context, Samp
 /// newest, if it explains much of it.
 std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, SampleIndex before,
                                               double mw);
+
+/// `step` is the loss of `mw` at `bus`, and other sources give `other_mw`. Returns how much of
+/// that loads the lines as if it were at `bus`, which the change of their Mvar losses shows.
+double estimate_site_mw(const BalanceContext& context, const PowerStep& step, Eigen::Index bus,
+                        double mw, double other_mw);
 
 /// How much the speed of the modelled rotors has risen over the frequency of their buses since
 /// sample `before`, as a mean that is weighted by inertia.

@@ -96,5 +96,16 @@ TEST_P(StepClassification, SizesALossInAGapOrJustAfterIt) {
   }
 }
 
+TEST_P(StepClassification, SizesTheLossOfAPartOfALargeSite) {
+  // Each source produces from the start, so the site has 210 MW, and high marginal line losses.
+  std::string events;
+  for (const double at_s : {1.0, 1.3}) {
+    events += fmt::format("{}, {{at_s = {}, type = 'load_step', substation = 'S10', mw = -70}},",
+                          format_loss(at_s, "S10", 70), at_s + 0.001);
+  }
+  const Verdict verdict = run_events(events + format_loss(3.5, "S10", 70), GetParam(), "day");
+  EXPECT_NEAR(verdict.incidents.at(0).shed_mw, 70, 5);
+}
+
 }  // namespace
 }  // namespace zomara
