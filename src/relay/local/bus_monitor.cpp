@@ -21,6 +21,9 @@ constexpr double min_shed_pulse_hz = 0.015;
 /// The second difference of levels this far apart is about the amplitude of a swing near 1 Hz.
 constexpr int swing_lag_count = count_samples(200ms);
 
+/// Load follows voltage with an exponent near 1, and one bus's change shows this share of it.
+constexpr double relief_exponent = 0.75;
+
 /// A sample inside the steady band cancels this many below it.
 constexpr int steady_sample_weight = 4;
 
@@ -111,6 +114,16 @@ std::optional<SampleIndex> BusMonitor::find_shed_jump(SampleIndex oldest) const 
     }
   }
   return std::nullopt;
+}
+
+double BusMonitor::measure_relief_mw(const SwingModel& model, SampleIndex onset, SampleIndex first,
+                                     SampleIndex last) const {
+  const auto voltage_pu = trace_.find_median(&TracePoint::voltage_pu, first, last);
+  const auto earlier_pu = trace_.find_median(
+      &TracePoint::voltage_pu, onset - ShedSchedule::max_fault_count, onset - schedule_.jump_count);
+  return voltage_pu && earlier_pu
+             ? relief_exponent * model.get_load_mw() * (1 - *voltage_pu / *earlier_pu)
+             : 0;
 }
 
 double BusMonitor::measure_swing_hz(SampleIndex first) const {

@@ -51,6 +51,11 @@ class BusMonitor {
   /// window suppresses swings. It is 0 if no sample is valid.
   double measure_imbalance_mw(const SwingModel& model, SampleIndex first, SampleIndex last) const;
 
+  /// The load that the change of voltage since `onset` has removed from `first` to `last`. It is
+  /// negative in an overvoltage, and 0 with no valid sample.
+  double measure_relief_mw(const SwingModel& model, SampleIndex onset, SampleIndex first,
+                           SampleIndex last) const;
+
   /// About the amplitude of the swings between machines, from `first` to the newest sample.
   double measure_swing_hz(SampleIndex first) const;
 

@@ -52,8 +52,12 @@ double bound_fall_hz_per_s(const RuleContext& context) {
     return fall_hz_per_s;
   }
   const double decay = std::exp(static_cast<double>(incident.loss.onset_index - now) / check_count);
-  return fall_hz_per_s - swing_share * decay * (incident.position_mw - incident.loss.earlier_mw) /
-                             incident.model.get_inertia(now);
+  const double swing_mw = swing_share * decay * (incident.position_mw - incident.loss.earlier_mw);
+  // The exciters remove the load of an overvoltage, so a shed for it would leave a surplus.
+  const double overvoltage_mw = -context.bus.measure_relief_mw(incident.model, incident.start_index,
+                                                               now - emergency_count, now);
+  return fall_hz_per_s -
+         (swing_mw + std::max(0.0, overvoltage_mw)) / incident.model.get_inertia(now);
 }
 
 /// Whether `onset` is the last sample before frequency left a steady level, to which it has not

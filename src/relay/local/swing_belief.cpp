@@ -6,14 +6,11 @@ namespace {
 /// Induction motors add about this share to the units' inertia.
 constexpr double motor_inertia_share = 0.1;
 
-/// Load follows voltage with an exponent near 1, and one bus's dip shows about this share of it.
-constexpr double relief_exponent = 0.75;
-
 /// Relief hides up to two thirds of a loss.
 constexpr double max_relief_ratio = 2;
 
-/// A deeper dip is local.
-constexpr double max_dip_share = 0.12;
+/// A dip that would remove more than this share of the load is local.
+constexpr double max_relief_share = 0.09;
 
 /// The relative error of the result at one bus, over at least 0.4 s.
 constexpr double swing_sigma_share = 0.15;
@@ -23,20 +20,6 @@ constexpr double surplus_sigma_share = 0.025;
 
 /// The share of losses that are a unit's trip.
 constexpr double unit_loss_share = 0.75;
-
-/// The load that a fall of voltage has removed. It is no part of the measured imbalance.
-double measure_relief_mw(const RuleContext& context, SampleIndex onset, SampleIndex first,
-                         SampleIndex last) {
-  const Trace& trace = context.bus.get_trace();
-  const auto voltage_pu = trace.find_median(&TracePoint::voltage_pu, first, last);
-  const auto earlier_pu =
-      trace.find_median(&TracePoint::voltage_pu, onset - ShedSchedule::max_fault_count,
-                        onset - context.schedule.jump_count);
-  return voltage_pu && earlier_pu
-             ? relief_exponent * context.incident.model.get_load_mw() *
-                   std::clamp(1 - *voltage_pu / *earlier_pu, 0.0, max_dip_share)
-             : 0;
-}
 
 /// The surplus that an exact shed of `loss` leaves, over the model's sources of its kind.
 PowerEstimate predict_surplus(const ResponseModel& model, const LossExplanation& loss) {
@@ -73,8 +56,12 @@ LossBelief infer_swing_belief(const RuleContext& context, SampleIndex onset, Sam
     return {};
   }
   const double relief_mw =
-      std::min(measure_relief_mw(context, onset, first, last), max_relief_ratio * inertial_mw);
+      std::clamp(context.bus.measure_relief_mw(model, onset, first, last), -inertial_mw,
+                 std::min(max_relief_ratio * inertial_mw, max_relief_share * model.get_load_mw()));
   const double mw = inertial_mw + relief_mw;
+  if (mw < ShedSchedule::min_loss_mw) {
+    return {};
+  }
 
   LossBelief belief{
       0, weigh_sizes(prior, {.onset_index = onset, .size = {mw, swing_sigma_share * mw}})};

@@ -19,9 +19,9 @@ constexpr double swing_error_per_s = 0.65;
 /// A fleet that works leaves at most the tolerance of 10%, and a check measures that to 3%.
 constexpr double max_fleet_remainder_share = 0.13;
 
-/// This much of the tolerance may be spent to keep frequency in the steady band. The rest is for
+/// Half of the tolerance may be spent to keep frequency in the steady band. The rest is for
 /// the error of the remainder.
-constexpr double recovery_excess_share = 0.06;
+constexpr double recovery_excess_share = 0.05;
 
 /// The band applies to every bus, and the worst swings about this many times as far as most.
 constexpr double worst_swing_ratio = 1.5;
