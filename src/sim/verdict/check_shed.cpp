@@ -150,11 +150,10 @@ void check_amount(const RecordIndex& run, const RecordedIncident& incident,
   };
   for (std::size_t index = 0; index < incident.losses.size(); ++index) {
     const LossRow& loss = incident.losses[index];
-    const bool is_surplus = index == 0 && incident.starts_with_import && loss.mw < 0;
     deficit.last_loss_s = loss.time_s;
     deficit.mw += loss.mw - incident.repeated_mw[index];
     deficit.repeated_mw += incident.repeated_mw[index];
-    deficit.optional_mw += loss.mw < optional_loss_mw && !is_surplus ? loss.mw : 0;
+    deficit.optional_mw += loss.mw < optional_loss_mw ? std::max(loss.mw, 0.0) : 0;
     const bool is_last = index + 1 == incident.losses.size();
     const double until_s = is_last ? incident.end_s : incident.losses[index + 1].time_s;
     if (const auto shed_mw = find_over_shed_mw(run, incident, deficit, until_s)) {

@@ -41,6 +41,14 @@ TEST_F(VerdictTest, CountsOverShedBeforeLaterLoss) {
   EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
+TEST_F(VerdictTest, JudgesTheTripOfAChargingBatteryInTheSum) {
+  scenario.events.insert(scenario.events.begin(), {.at_s = 37, .type = EventType::unit_trip});
+  record.losses = {{37, "B1", -20}, {40, "G1", 60}};
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.losses.back().mw = 65;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_shed"});
+}
+
 TEST_F(VerdictTest, AllowsNoShedForSmallLoss) {
   record.losses.push_back({60, "G2", 9.9});
   EXPECT_EQ(list_violation_kinds(), Kinds{"collapse"});
