@@ -49,13 +49,14 @@ Arrival times are the kernel's, because frames wait in the socket while a gatewa
 `measure_goose_latency.py` on 4 cores: the small island, 48 relays, meters, `measured_decision`, and the four units in turn. The contact frame leaves about
 1 ms after the current stops, which is sooner than a real contact and its debouncing. The PMU delay runs from the end of its two-cycle window.
 
-| PMUs | Trips | Trip outputs | p50 | p99 | Maximum | Least |
-|---|---|---|---|---|---|---|
-| 50 frames a second, 4 ms | 40 | 470 | 28.5 ms | 41.3 ms | 42.0 ms | 16 ms |
-| 50 frames a second, 25 ms | 8 | 94 | 55.2 ms | 63.6 ms | 63.6 ms | 40 ms |
+| PMUs | Trips | Trip outputs | p50 | p99 | Maximum |
+|---|---|---|---|---|---|
+| 50 frames a second, 4 ms | 40 | 470 | 28.5 ms | 41.3 ms | 42.0 ms |
+| The same, on a later commit | 36 | 423 | 29.3 ms | 45.3 ms | 45.7 ms |
+| 50 frames a second, 25 ms | 8 | 94 | 55.2 ms | 63.6 ms | 63.6 ms |
 
-The target of 40 ms at p99 is missed by about 1 ms with the fast PMUs, and 40 trips estimate that percentile poorly. GOOSE is not the limit. A contact is one signal,
-and the second is the flow at the unit's bus. The trip frame therefore waits for the next sample (0 to 20 ms), for enough of the fall to pass the PMU's filter (about
+The target of 40 ms at p99 is missed by 1 to 5 ms with the fast PMUs. A run's p99 is its slowest trip, so it is a rough estimate. GOOSE is not the limit. A contact is one signal,
+and the second is the flow at the unit's bus. By estimate, the trip frame therefore waits for the next sample (0 to 20 ms), for enough of the fall to pass the PMU's filter (about
 10 ms), for the PMU, and for meter, concentrator, relay and gateway (about 5 ms). The latency moves one for one with the PMU's delay. Only a faster
 second signal can lower it, such as the unit's own current from sampled values.
 
