@@ -141,7 +141,10 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                       std::clamp(tolerable_mw - incident_.net.sigma_mw, 0.0,
                                  may_postpone ? max_postponed_share * deficit_mw : 0) -
                       header.reserve_credit() * header.dependable_reserve_mw();
-  request.includes_late_relays = margin_hz > 0;
+  // Packet loss makes a few relays late, and to exclude those breaks the order for no gain.
+  if (margin_hz <= 0) {
+    request.max_late_mw = min_shortfall_share * deficit_mw;
+  }
   // To replace relays that run is a certain over-shed, which justifies half of the safety margin.
   if (margin_hz > (reservation.is_block_running ? -get_safety_margin_hz(options_) / 2 : 0)) {
     request.reach_mw = reservation.reach_mw;

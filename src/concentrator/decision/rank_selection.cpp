@@ -25,15 +25,18 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
                                         const CutRequest& request) {
   CutProgress progress = sum_progress(entries, request.reach_mw);
   std::uint32_t opened_rank = 0;
+  double late_mw = 0;
   for (const LedgerEntry& entry : entries) {
     if (entry.is_recent_opening) {
       opened_rank = entry.rank;
     }
+    late_mw += entry.state == FeederState::late ? std::max(entry.load_mw, 0.0F) : 0;
   }
+  const bool includes_late_relays = late_mw <= request.max_late_mw.value_or(late_mw);
   CutSelection selection;
   for (const LedgerEntry& entry : entries) {
     const bool is_available = entry.state == FeederState::available;
-    if (!is_available && !(entry.state == FeederState::late && request.includes_late_relays)) {
+    if (!is_available && !(entry.state == FeederState::late && includes_late_relays)) {
       continue;
     }
     const double possible_mw =
@@ -58,7 +61,7 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
   for (const LedgerEntry& entry : entries) {
     if (entry.rank <= selection.rank &&
         (entry.state == FeederState::silent || entry.state == FeederState::stuck ||
-         entry.is_overdue || (entry.state == FeederState::late && !request.includes_late_relays))) {
+         entry.is_overdue || (entry.state == FeederState::late && !includes_late_relays))) {
       selection.excluded.push_back(entry.feeder);
     }
   }

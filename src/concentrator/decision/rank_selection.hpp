@@ -16,8 +16,9 @@ struct CutRequest {
   /// Silent relays within this much of the table, or in a round, may still open. With no value,
   /// none may.
   std::optional<double> reach_mw;
-  /// If false, late relays count as silent, so a round excludes and replaces them.
-  bool includes_late_relays = true;
+  /// If late relays have more load than this, they count as silent, so a round excludes and
+  /// replaces them.
+  std::optional<double> max_late_mw;
 };
 
 /// The sums of the ledger before any further round.

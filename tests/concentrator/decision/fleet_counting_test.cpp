@@ -246,8 +246,7 @@ TEST_F(FleetCounting, IncludesARelayWithDelayedReportsInOneRoundAndThenReplacesI
 TEST_F(FleetCounting, ReplacesARelayWithDelayedReportsAtOnceOnRequest) {
   relays[18].is_reporting = false;
   run_for(200ms);
-  const CutSelection cut =
-      select_cut({.target_mw = 40, .limit_mw = 41, .includes_late_relays = false});
+  const CutSelection cut = select_cut({.target_mw = 40, .limit_mw = 41, .max_late_mw = 0});
   EXPECT_EQ(cut.rank, 21);
   EXPECT_THAT(cut.excluded, ElementsAre(IsFeeder(18)));
 }

@@ -60,7 +60,9 @@ TEST(SelectRank, ExcludesAndReplacesLateRelaysIfFrequencyCannotWait) {
   const auto entries = make_entries({late, available, available});
   CutRequest request{.target_mw = 20, .limit_mw = 22};
   EXPECT_EQ(select_rank(entries, request).value().rank, 2);
-  request.includes_late_relays = false;
+  request.max_late_mw = 10;
+  EXPECT_THAT(select_rank(entries, request).value().excluded, testing::IsEmpty());
+  request.max_late_mw = 9;
   const CutSelection selection = select_rank(entries, request).value();
   EXPECT_EQ(selection.rank, 3);
   EXPECT_THAT(selection.excluded, testing::ElementsAre(FeederId{0}));
