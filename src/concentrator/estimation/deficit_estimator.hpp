@@ -128,8 +128,8 @@ class DeficitEstimator {
   SampleIndex find_flow_end(const PowerStep& step) const;
   void assume_trips(PowerStep& step, unsigned mask);
   TripScore score_trips(const PowerStep& step, const ZoneFit& zone_fit) const;
-  TripCircumstances describe_trip(const PowerStep& step, std::uint32_t unit,
-                                  double output_mw) const;
+  TripCircumstances describe_trip(const PowerStep& step, std::uint32_t unit, double output_mw,
+                                  const ZoneFit& zone_fit) const;
   void infer_trips(PowerStep& step);
   void review_trips();
 

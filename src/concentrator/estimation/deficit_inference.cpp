@@ -152,7 +152,7 @@ TripScore DeficitEstimator::score_trips(const PowerStep& step, const ZoneFit& zo
 }
 
 TripCircumstances DeficitEstimator::describe_trip(const PowerStep& step, std::uint32_t unit,
-                                                  double output_mw) const {
+                                                  double output_mw, const ZoneFit& zone_fit) const {
   const BusId bus = grid_->units[unit].bus;
   const auto may_be_clearing = [&](const PowerStep& later) {
     return later.first_index > step.first_index && later.kind != PowerStep::Kind::unread &&
@@ -160,9 +160,16 @@ TripCircumstances DeficitEstimator::describe_trip(const PowerStep& step, std::ui
            (later.last_index >= get_newest_index() ||
             later.size.mean_mw < -(1 - min_trip_share) * output_mw);
   };
+  bool is_hidden = recorder_.get_history().back().is_missing[to_index(bus)];
+  for (std::uint32_t other = 0; other < grid_->units.size(); ++other) {
+    is_hidden |= other != unit && zone_fit.are_in_one_zone(unit, other) &&
+                 recorder_.get_units().is_online(other, step.before_index);
+  }
   return {.age = get_newest_index() - step.last_index,
           .is_station_silent = recorder_.get_history().back().is_missing[to_index(bus)] &&
                                std::ranges::count(grid_->substations, bus, &Substation::bus) > 0,
+          .is_hidden = is_hidden,
+          .load_share = output_mw / swing_model_->get_load_mw(),
           .may_have_cleared = std::ranges::any_of(steps_, may_be_clearing)};
 }
 
@@ -224,8 +231,8 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
     const unsigned bit = 1U << index;
     if ((mask & bit) != 0 && is_plausible &&
-        is_trip_certain(step, describe_trip(step, step.candidates[index], best.output_mw), best,
-                        get_score(mask ^ bit), schedule_)) {
+        is_trip_certain(step, describe_trip(step, step.candidates[index], best.output_mw, zone_fit),
+                        best, get_score(mask ^ bit), schedule_)) {
       certain_mask |= bit;
     }
   }

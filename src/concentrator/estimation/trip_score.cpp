@@ -43,6 +43,11 @@ constexpr double min_zone_log_odds = -0.5;
 constexpr double certain_fault_log_odds = 8;
 constexpr int min_fault_age = count_samples(120ms);
 
+// A wrong shed of this share of the load collapses the grid. The odds of so large a trip usually
+// grow twice as fast as this, so slower growth is no proof of it, and neither is its size.
+constexpr double critical_load_share = 1.0 / 6;
+constexpr double late_log_odds_per_sample = 0.7;
+
 bool is_supplied(const PowerStep& step) {
   return step.size.mean_mw < std::max(0.0, step.supply_mw) + step.size.sigma_mw;
 }
@@ -104,7 +109,15 @@ bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const
     return false;
   }
   const double zone_log_odds = best.zone_log_odds - running.zone_log_odds;
-  const bool is_passive = best.is_explained && zone_log_odds > certain_trip_log_odds;
+  const bool is_critical =
+      !step.follows_fault && !trip.is_hidden && trip.load_share > critical_load_share;
+  const double late_log_odds =
+      is_critical ? late_log_odds_per_sample *
+                        static_cast<double>(std::clamp<SampleIndex>(trip.age - schedule.jump_count,
+                                                                    0, primary_clearing_count))
+                  : 0;
+  const bool is_passive =
+      best.is_explained && zone_log_odds > certain_trip_log_odds + late_log_odds;
   if (step.follows_fault) {
     // Upset models leave flows unexplained at other stations, which clear evidence here outweighs.
     const bool is_clear = !best.has_remainder && zone_log_odds > 2 * certain_trip_log_odds;
@@ -114,7 +127,8 @@ bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const
   // A silent station, or one with other machines, shows little of this one. A fault at a silent
   // station would be a second failure.
   const bool has_size =
-      best.is_explained && best.size_log_odds - running.size_log_odds > certain_trip_log_odds &&
+      !is_critical && best.is_explained &&
+      best.size_log_odds - running.size_log_odds > certain_trip_log_odds &&
       zone_log_odds > min_zone_log_odds &&
       trip.age >= (trip.is_station_silent ? schedule.jump_count : primary_clearing_count);
   const bool has_lasted = has_size || trip.age > ShedSchedule::max_fault_count;

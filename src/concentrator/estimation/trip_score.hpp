@@ -44,7 +44,9 @@ TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
 struct TripCircumstances {
   SampleIndex age = 0;
   bool is_station_silent = false;  ///< Its bus has relays, and no reading.
-  bool may_have_cleared = false;   ///< A later step may be the clearing of a fault.
+  bool is_hidden = false;  ///< It has no reading at its bus, or shares its zone with other units.
+  double load_share = 0;   ///< The output of all the step's trips, as a share of the load.
+  bool may_have_cleared = false;  ///< A later step may be the clearing of a fault.
 };
 
 /// Whether no fault explains one trip of `best`. `running` is the score without that trip.

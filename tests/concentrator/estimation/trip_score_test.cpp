@@ -51,6 +51,16 @@ TEST(TripScore, SizeAloneWaitsForPrimaryProtection) {
   EXPECT_FALSE(is_trip_certain(step, {.age = 8}, best, {.zone_log_odds = 1}, schedule));
 }
 
+TEST(TripScore, LargeTripThatItsZoneIsSlowToShowOutlastsAnyFault) {
+  const PowerStep step{.has_pickup = true};
+  const TripScore best{.zone_log_odds = 4, .size_log_odds = 6, .is_explained = true};
+  EXPECT_TRUE(is_trip_certain(step, {.age = 3, .load_share = 0.3}, best, {}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 8, .load_share = 0.3}, best, {}, schedule));
+  EXPECT_TRUE(is_trip_certain(step, {.age = 26, .load_share = 0.3}, best, {}, schedule));
+  EXPECT_TRUE(
+      is_trip_certain(step, {.age = 8, .is_hidden = true, .load_share = 0.3}, best, {}, schedule));
+}
+
 TEST(TripScore, TripAfterAFaultNeedsItsZoneAndItsSize) {
   const PowerStep step{.follows_fault = true};
   const TripScore best{.log_odds = 10, .zone_log_odds = 4, .is_explained = true};
