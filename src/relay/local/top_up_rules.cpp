@@ -26,11 +26,6 @@ constexpr double recovery_excess_share = 0.05;
 /// The band applies to every bus, and the worst swings about this many times as far as most.
 constexpr double worst_swing_ratio = 1.5;
 
-/// The share of the position that is open.
-double get_open_ratio(const RuleContext& context) {
-  return (1 - context.failed_share) * context.inputs.load_ratio;
-}
-
 /// The progress of the shed for the last loss, by the samples from `first`.
 ShedProgress measure_progress(const RuleContext& context, SampleIndex first, bool is_first_check) {
   const LocalIncident& incident = context.incident;
@@ -43,13 +38,17 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
           : std::min(context.measure_imbalance_mw(before - check_count, before),
                      wander_share * context.header.load_mw());
 
-  const double total_mw = get_open_ratio(context) * incident.position_mw;
-  const double open_mw = total_mw - get_open_ratio(context) * loss.earlier_mw;
+  // Anything from none to all of the cheaper ranks may share a change of this feeder's load.
+  const double load_change = (context.inputs.load_ratio - 1) / 2;
+  const double open_ratio = (1 - context.failed_share) * (1 + load_change);
+  const double total_mw = open_ratio * incident.position_mw;
+  const double open_mw = total_mw - open_ratio * loss.earlier_mw;
   const double feeder_mw = context.get_feeder_mw();
   // The errors of whole feeders, of the table, and of which and how many relays have failed.
   const double failed_mw = context.failed_share * incident.position_mw;
   const double open_sigma_mw =
       std::sqrt(feeder_mw * (feeder_mw / 3 + failed_mw) + std::pow(failed_mw / 3, 2) +
+                std::pow(load_change * total_mw, 2) +
                 std::pow(later_check_sigma * (total_mw + loss.earlier_mw), 2));
   return {{open_mw, open_sigma_mw},
           loss.sized_mw,
@@ -95,7 +94,7 @@ std::optional<RuleResult> apply_top_up_rule(const RuleContext& context) {
   const ShedProgress progress = measure_progress(context, first, is_first);
   const double measured_mw = progress.measured.mean_mw;
   const double remainder_mw = estimate_remainder_mw(loss.belief, progress);
-  const double open_ratio = get_open_ratio(context);
+  const double open_ratio = (1 - context.failed_share) * context.inputs.load_ratio;
   const double size_mw = std::max(open_ratio * incident.position_mw + measured_mw,
                                   loss.belief.compute_quantile_mw(0.5));
   RuleResult result{

@@ -69,6 +69,12 @@ TEST_F(FallRules, EmergencyTakesAFallWithNoJumpAfterAShedForASwing) {
   EXPECT_NEAR(reading.deviation_hz, -1, 0.05);
 }
 
+TEST_F(FallRules, EmergencyShedsNothingForTheLoadOfAnOvervoltage) {
+  add_steady_samples(400ms);
+  set_step(make_trip_belief(1), 100, LocalState::standalone);
+  EXPECT_FALSE(run_fall(apply_emergency_rule, 900ms, 1.2, 1.2));
+}
+
 TEST_F(FallRules, EmergencySizesAFurtherLossFromItsJump) {
   add_steady_samples(400ms);
   set_step(make_trip_belief(0), 170, LocalState::standalone);

@@ -32,6 +32,15 @@ TEST_F(TopUpRules, ShedsMostOfARemainderAndNothingAfterAnExactShed) {
   EXPECT_EQ(check_remainder().position_mw, 0);
 }
 
+TEST_F(TopUpRules, TrustsTheMeasurementOverAFallOfItsOwnLoad) {
+  inputs.load_ratio = 0.7;
+  set_step(make_trip_belief(1), 100, LocalState::standalone);
+  add_imbalance(2 * check_count, 1);
+  EXPECT_EQ(check_remainder().position_mw, 0);
+  add_imbalance(3 * check_count, 30);
+  EXPECT_NEAR(check_remainder().position_mw, 131, 3);
+}
+
 TEST_F(TopUpRules, SkipsACheckWhoseWindowHoldsAnotherShed) {
   set_step(make_trip_belief(1), 100, LocalState::standalone);
   add_imbalance(2 * check_count - 15, 25);
