@@ -1,5 +1,7 @@
 # Concentrators did not complete a cut that relays made in an outage
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the developers, in 43 studies of a loss in a short outage. Two shed 87 and 89.7%.
 
 **Cause.** The loss had no round, so the concentrators treated its cut as late, and postponed the rest to damp the governors' swing. At the

@@ -1,5 +1,7 @@
 # A concentrator with a slow clock led without frames
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer, from the lead of an independent tester of the trip path. A patched study delayed one concentrator's links by 30 to
 150 ms, in either direction or both, or offset its clock by -150 to 200 ms: 19 settings, with three losses each. No promise broke. But with the
 clock 30 ms behind, the first round came after 0.8 s, and frequency fell to 48.83 Hz.

@@ -1,5 +1,7 @@
 # A concentrator that missed the onset still decided
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 An independent model tester of plain losses isolated one concentrator for 120 ms before a trip, and the grid collapsed. An outage of
 all relays that ended at a trip shed 80 to 140%. A gap under 240 ms did not cost the leadership, and summaries with no round
 stopped relays that had the whole trace.

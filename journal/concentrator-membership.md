@@ -1,5 +1,7 @@
 # An old table or one failed link stopped or mis-sized rounds
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 An independent model tester of the trip path got 126% or 35% from a concentrator with old rows, and no round while one link between
 concentrators was down. Presence ignored the table's age, and nobody withdrew when the sets of absent concentrators differed.
 

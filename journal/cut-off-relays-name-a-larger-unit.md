@@ -1,5 +1,7 @@
 # Cut-off relays took a trip for a larger unit's
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 This stays open. **Found by** the developers. With the 46 cheapest relays cut off, G06's trip of 48 MW shed 118%.
 
 **Cause.** 25 of the 46 relays size it as G05's 60 MW. Most give G06 under 2%, so the lower quartile is 60 MW too. They see no shed, and open through that amount.

@@ -1,5 +1,7 @@
 # Cut-off relays and the first 60%
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 ## Problem
 
 A cut-off relay must open if it lies within the first 60% of a loss. Three of 700 `protection` scenarios broke

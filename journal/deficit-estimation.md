@@ -1,5 +1,7 @@
 # Estimating the deficit on an AC grid
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 The earlier estimator inverted a voltage formula that no grid follows, and was deleted. Entries that describe it
 (deficit-estimator, estimator-\*, fleet-step, fleet-protocol, local-rounds, cut-off-relays, shed-policy, relief-time,
 held-out-measurements) are history. Seeds below 10,000, and 95000021 to 95000052, guided this work.

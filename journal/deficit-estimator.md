@@ -1,5 +1,7 @@
 # Deficit estimator: a bank of Kalman filters
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 This entry covers the first design. [estimator-calibration.md](estimator-calibration.md) covers its replacement.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Rounds found a disconnected block a few relays at a time
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester of the shed, in virtual time.
 
 **Symptom.** With the 46 cheapest relays receiving nothing, 79% of a trip of 26 MW was shed.

@@ -1,5 +1,7 @@
 # An emergency over-shed two trips in a fault (partly open)
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer's studies of several losses: the grid collapsed by over-frequency.
 
 **Cause.** The emergency rule allows for a tripped unit's inertia. It applied that share to the imbalance after its own openings, and not to the

@@ -1,5 +1,7 @@
 # The emergency bound was too low for several losses
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a unit test: for a deficit of 170 MW, the bound stayed at 75% of the largest unit.
 
 **Cause.** A larger imbalance was left to the next round, also if frequency would pass its minimum before that.

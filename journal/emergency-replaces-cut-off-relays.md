@@ -1,5 +1,7 @@
 # Cut-off relays were replaced, and then opened
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 Sweep seed `protection` 74000318 shed 133 MW for 87 and collapsed. The emergency rule replaced silent relays before their
 deadline. That deadline also counted from a fault's first jump, and ignored a fault just after the trip.
 

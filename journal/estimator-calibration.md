@@ -1,5 +1,7 @@
 # Deficit estimator: calibration and noisy voltage
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 ## Problem
 
 The [first design](deficit-estimator.md) solved each voltage step exactly, and switched to another mode when the

@@ -1,5 +1,7 @@
 # The estimator on traces that we did not simulate
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 ## Problem
 
 The estimator leans on the simulated plant's voltage law. On any other trace it must become cautious, not wrong.

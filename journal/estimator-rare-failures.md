@@ -1,5 +1,7 @@
 # Deficit estimator: the causes of rare failures
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 ## Problem
 
 Sweeps broke a promise in about 1 of 7,000 scenarios, too seldom to show what a change gains. A temporary hook that

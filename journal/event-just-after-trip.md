@@ -1,5 +1,7 @@
 # A second trip or a fault just after a trip collapsed the grid
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `corner_cases` sweep (seeds 160010006, 260010029), and by a developer's directed families. A trip of 85 MW with a
 shallow fault 44 ms later shed 197 MW, and the over-frequency collapsed the grid.
 

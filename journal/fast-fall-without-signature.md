@@ -1,5 +1,7 @@
 # With no network, a large loss in a line fault passed 48.8 Hz
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer, with the new profile `cut_off`. A throw-away harness ran the plant with one decision for each bus.
 It broke a promise in 67 of 131 losses in a fault with no network, 48 of them under 48.8 Hz.
 

@@ -1,5 +1,7 @@
 # A line fault with a loss collapsed the small island
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a harness with the plant, one tracker and ideal relays: 38 of 300 losses in or near a fault on `examples/small-island` broke a promise, 3 by a collapse.
 
 | Cause | Fix | Broken | Test |

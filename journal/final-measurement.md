@@ -1,5 +1,7 @@
 # A missed step left the cut short
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `protection` and `events_faults` sweeps. Steps inside a fault or a ramp were missed, and the recovery rule had no room.
 
 **Fix.** When the last size is final, a measured deficit that exceeds it by 2.5 standard deviations completes the cut to its lower bound.

@@ -1,5 +1,7 @@
 # Leases in the fleet protocol
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Problem.** 59 of 20,000 `protection` scenarios broke a promise, 39 of them by an over-shed. Earlier
 fixes had each added one condition to the concentrator's ledger, and the rate had stopped falling.
 

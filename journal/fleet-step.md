@@ -1,5 +1,7 @@
 # Sizing the first cut from the largest voltage step
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 ## Problem
 
 One bus knows a loss with no unit only to about 25% before any breaker opens. Such losses, and units with a

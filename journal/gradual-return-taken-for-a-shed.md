@@ -1,5 +1,7 @@
 # Cut-off relays took a gradual return for a shed
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `events_faults` sweep. Generation stopped in a deep fault and returned, and a cut-off relay opened at its deadline although the fleet had shed nothing.
 
 **Cause.** The fit's model of a shed has later rounds, so it describes a gradual return up to e^20 times better than its model of a return. No prior outweighs that.

@@ -1,5 +1,7 @@
 # Guard removal
 
+Its guards of the shed decision are [deleted](old-decision-removal.md) with that decision. The others remain.
+
 A passing test shows nothing unless it can fail. Each guard below was removed in turn at commit
 `a3dd321`, and its library's tests were run without the real-time suites. One uncommitted edit put
 every removal behind an environment variable, so one build served all 31. Each named test passes

@@ -1,5 +1,7 @@
 # One large feeder changed the load of all others
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester of the shed, on real processes: with equal feeders of 1.4 MW and one of 148 MW far beyond the cut,
 a plain trip shed 113%.
 

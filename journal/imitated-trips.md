@@ -1,5 +1,7 @@
 # Other events passed for a unit's trip
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `protection` and `events` sweeps. The unit's inertia and response were then missing from every measurement, and
 as little as a fifth of a loss was shed.
 

@@ -1,5 +1,7 @@
 # A loss of 12 MW is not shed (open)
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a harness with the plant, one tracker and ideal relays, once in 800 plain losses. Noise made its flows indistinct, and frequency stayed at 49.81 Hz,
 so nothing confirmed it. Test: `KnownIssueDeficitTracker`.
 

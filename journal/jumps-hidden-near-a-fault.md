@@ -1,5 +1,7 @@
 # A loss near a fault's start or clearing was sized wrongly
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a harness with the plant, one tracker and ideal relays: 34 of 600 random losses in or near a line fault broke a promise.
 Each scenario below also fails in a study, at 0 to 143% of the loss.
 

@@ -1,5 +1,7 @@
 # A large cut-off feeder opened and was replaced too
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester, on real processes. One relay with a feeder of 12 MW was cut off, and a trip of 70 MW shed 116%.
 
 **Causes.** The fleet waits for silent relays within 80% of the loss. A relay could open beyond that in two ways.

@@ -1,5 +1,7 @@
 # Large losses with no unit (open)
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 In a harness with the plant, one tracker and ideal relays, 12 of 800 plain losses with no unit break a promise, and 25 of 600 losses in or near a fault. Most are over 100 MW, and
 near the two largest stations. Line losses and a voltage that stays 3% high then move both measurements by a tenth. Known failure: `large-loss-in-fault`
 (`protection` 85: 46 cut-off relays, and the hold to 49.4 Hz).

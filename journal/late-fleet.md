@@ -1,5 +1,7 @@
 # Concentrators discarded the reports of a fleet that was late as a whole
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the developers, on overloaded hosts: [host-saturation.md](host-saturation.md).
 
 **Symptom.** With every relay up to 400 ms late, G01's trip broke the order in 15 of 16 studies with the events shifted in time. Half shed up to 136%

@@ -1,5 +1,7 @@
 # A late relay and its replacement both opened, or the relay never did
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent tester of plain losses. With the 46 cheapest relays cut off, G03's trip shed up to 135%, or
 left cheap feeders closed. Relays that reconnected after the round stayed closed.
 

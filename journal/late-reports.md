@@ -1,5 +1,7 @@
 # A round skipped a healthy relay whose reports were late
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the developers, on overloaded hosts: [host-saturation.md](host-saturation.md). Rounds skipped up to 11 healthy ranks.
 
 **Cause.** After 130 ms without a report, a concentrator took the relay as failed, and the round told it to stay closed. The table

@@ -1,5 +1,7 @@
 # Two concentrators each completed a loss to their own size
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the developers, who shifted the scenario `loss-as-oscillation-starts` in time. At 1 of 12 shifts, 121% was shed.
 
 **Causes.**

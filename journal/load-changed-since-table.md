@@ -1,5 +1,7 @@
 # With no network, the shed ignored load that had changed
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `corner_cases` sweep, and then a developer. The cheap feeders' load moved by 25% after the last table, and a trip
 shed 123% or 85%.
 

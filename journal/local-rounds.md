@@ -1,5 +1,7 @@
 # Completing a cut with no network
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Problem.** With no wide-area network, 3 of 810 trips missed the recovery, relief took 834 ms at the median, and in
 20% of trips a running relay stayed closed below an opened one. Relays' medians for one 42 MW loss ranged from 32 to
 48 MW, so each had its own idea of where the cut ends.

@@ -1,5 +1,7 @@
 # A cut-off relay took a line fault for a change of its measurement's source
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester. A unit trips, and 0.09 s later a fault blocks a cut-off relay for 0.88 s. The relay stayed closed within the first 60%. A fault of ordinary length did the same.
 
 **Cause.** The rule for [a step across a gap](step-across-a-gap.md) expects a swing after a loss and its shed. The fault outlasted that swing, and frequency then varied

@@ -1,5 +1,7 @@
 # A loss in a shallow line fault was shed several times over
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer's sweep of losses in faults, and repeated in studies: 108 MW for a trip of 25 MW, and over-frequency collapses.
 
 **Cause.** A fault at a power station has the flows of that unit's trip. It was told apart by the missing fall of frequency, and

@@ -1,5 +1,7 @@
 # A large loss at a power station passed for the trip of its unit
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `relief` sweep (seed 160020183), as a regression against 0.2.0: 161 MW was sized as a unit of 70 MW for 1.2 s.
 
 **Causes.** The balance could refute an uncertain trip only by being lower. The flows had dropped the trip, but a confirmed location was kept

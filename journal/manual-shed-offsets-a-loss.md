@@ -1,5 +1,7 @@
 # Cut-off relays subtracted a manual shed from the next loss
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent tester of the shed decision. Half a minute after a manual shed, a trip with 46 relays cut off shed
 154%. With no network it shed 80%.
 

@@ -1,5 +1,7 @@
 # Three seeds that broke only after later fixes (open)
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** sweeps of 2,568 fresh scenarios at `1410219` and `d39b4de`. None has been traced. Each was repeated with its events shifted by steps of 0.1 s.
 
 | Known failure | Seed | Broken shifts, before and after |

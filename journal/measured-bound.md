@@ -1,5 +1,7 @@
 # The measured bound on every opening
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 ## The problem
 
 Once the plant solved short circuits, the decision shed for faults. A resistive fault is a real

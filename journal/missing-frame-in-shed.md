@@ -1,5 +1,7 @@
 # One missing frame doubled a shed
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester: 222 MW for 110, and 51.75 Hz, on real processes.
 
 **Causes.** After any gap the playback restarted its machines with no inertial power, so the trip shrank to 28 MW and a second step appeared.

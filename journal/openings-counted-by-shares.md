@@ -1,5 +1,7 @@
 # A short gap after a round shed the loss twice
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 An independent model tester of the trip path found six cases on real processes. With all relays cut off for 80 ms just
 after a round, the round was repeated and the grid collapsed. Two gaps of one concentrator gave 134%, and outages or
 restarts of three substations 117 to 128%. Four were caused by the fix in substation-gaps.md.

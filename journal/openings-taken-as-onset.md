@@ -1,5 +1,7 @@
 # After a network outage, the relays' own openings passed for the trip
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer, while testing [trip-in-a-gap.md](trip-in-a-gap.md). The whole network was down for 0.26 to 0.9 s, and a unit tripped from 0.3 s
 before it returned to 0.15 s after. Of 61 studies, 15 over-shed, by up to 195%, and two of those collapsed.
 

@@ -1,5 +1,7 @@
 # A cut-off relay takes a punctual fleet for an absent one
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a sweep, seed 512. Rank 44 opens for a loss of 83 MW, whose cut ends at rank 36.
 
 **Cause.** The fleet sheds a loss with no unit after 140 ms if it is urgent, and otherwise after 240 ms. This one is just not urgent. A cut-off relay oversizes it

@@ -1,5 +1,7 @@
 # A relay added its own estimate to a round's reach
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** following a lead of an independent model tester of the trip path. With the 46 cheapest relays isolated for 0.2 s of
 every 0.3 s, 4 of 8 plain trips shed 150 to 166%. 0.2.0 broke one of those four.
 

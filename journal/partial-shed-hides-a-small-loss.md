@@ -1,5 +1,7 @@
 # A partial shed made a loss of 41 MW look too small
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the scenario `blackout-smallest-promised-loss`, when a change in the servers moved its noise. With no network, one relay
 within 60% of the loss stayed closed.
 

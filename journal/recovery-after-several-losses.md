@@ -1,5 +1,7 @@
 # Recovery spent a tolerance that two losses did not leave
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a sweep, seed 140020104. Two losses of 264 MW in all were sized at 275 MW, and recovery took the shed from 272 to 294 MW.
 
 **Causes.** The limit of recovery allowed for the error of only the last loss's size. A growth of 12 MW also made that loss count as a ramp,

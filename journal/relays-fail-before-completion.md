@@ -1,5 +1,7 @@
 # Relays that failed just before a postponed cut were not replaced
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a model developer, in studies that vary the time of a relay fault.
 
 **Symptom.** If the next 46 ranks were paused or cut off 7.8 to 9.4 s after a held loss, 8 of 64 studies shed only 75 to 86%.

@@ -1,5 +1,7 @@
 # Rare failures: their causes, their fixes and what remains
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 22 scenarios broke a promise at commit `b156ca3`: 8 from held-out sweeps (seeds of 8 digits) and 14 from the
 last tuning sweep. At that commit, `zomara sweep --profile PROFILE --seed SEED --print-scenario` prints one;
 `scripted` has drawn differently since. Times in ms count from the onset.

@@ -1,5 +1,7 @@
 # A large fleet repeated a round that opened nothing
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer, in a harness with the plant, one tracker and ideal relays on IEEE RTS-24. It was not seen in the one study that was traced.
 
 **Cause.** Above 512 relays a bin of the histogram holds several ranks. What remained of the last round's bin was spread over all of them, so the

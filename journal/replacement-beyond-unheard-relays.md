@@ -1,5 +1,7 @@
 # A later round opened unheard relays and their replacements
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `events_faults` sweep, seed 260030031, which held in release 0.2.0.
 
 **Symptom.** Stuck breakers left a trip 11 MW short. The next ranks had stopped reporting at the trip, but still heard rounds. One round opened them and

@@ -1,5 +1,7 @@
 # A loss in a line fault or a gap was shed twice
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 An independent model tester of the decision saw 244 MW open for 117 MW, and a blackout. Another saw the same after a concentrator's gap of 120 ms.
 
 **Causes.** The clearing of a fault entered the size before it was detected. Swings after a fault passed for a second trip.

@@ -1,5 +1,7 @@
 # Cut-off relays that were known to run were replaced, and then opened
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer, in random studies with a block of cheap relays cut off.
 
 **Symptom.** With the 46 cheapest relays cut off, G02's trip shed 146%, and G03's 139%. That is one loss within the fault budget.

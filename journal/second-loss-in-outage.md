@@ -1,5 +1,7 @@
 # A second loss during a short outage was under-shed
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester of the shed, in virtual time.
 
 **Symptom.** With the network or the process bus down for 0.1 to 1.2 s, promise 1 broke in 4 of 200 single losses, and in 59 of

@@ -1,5 +1,7 @@
 # A second loss just after the first was under-shed
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the known failure `small-loss-among-openings`. In a harness with the plant, one tracker and ideal relays, 26 of 400 random pairs of losses broke a promise.
 
 | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Cut-off relays and their replacements both opened for a second trip
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the developers, in studies of two losses with a block of ranks cut off. 136% was shed.
 
 **Cause.** The second trip came 0.2 s after the first one's openings, which spoiled its signature. So no cut-off relay opened early, the fleet took them

@@ -1,5 +1,7 @@
 # A second trip on an old table
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent tester of the shed decision. With no network, G03 tripped 21 s after G01. Relays opened 108 to
 194 MW for 67, and the island blacked out. With 46 relays cut off, a second trip shed 125 to 133%.
 

@@ -1,5 +1,7 @@
 # Shed policy
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Problem.** A silent relay may be dead or cut off. If the fleet replaces it and it then opens, its
 load is shed twice. If the fleet waits, relief is late. With the 46 cheapest silent, 92 MW is in doubt.
 

@@ -1,5 +1,7 @@
 # Cut-off relays took a shed for returning generation
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 This stays open. **Found by** the `blackout` and `cut_off` sweeps, and by another developer. With the 46 cheapest relays cut off, or all, about 1 plain loss in 60 left a
 relay closed within the first 60%. There was no line fault.
 

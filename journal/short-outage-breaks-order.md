@@ -1,5 +1,7 @@
 # A loss in a short outage of the process bus was shed out of order
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the developers, in a study of two trips. The second trip was blamed, but the order broke before it.
 
 **Cause.** A concentrator treats 3 missing frames as an outage, and withholds its summaries so that relays decide alone. A relay took only a gap of over

@@ -1,5 +1,7 @@
 # Signatures in real time and at 50,000 relays
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 The signature decision was developed in virtual time at 460 relays, where computing is free. All figures
 here are from one shared 32-core machine, whose speed varied by up to 50% between runs.
 

@@ -1,5 +1,7 @@
 # A small loss after a shed opened nothing
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the lead developer after a manual shed, as a regression against 0.2.0, and by a developer's sweep after an automatic one.
 
 | Cause | Fix | Scenario |

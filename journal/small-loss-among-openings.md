@@ -1,5 +1,7 @@
 # A small loss among the openings for a trip was not shed
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer's family of a trip and a loss of 10 to 20 MW, 0.25 to 0.6 s later. As little as 60% was shed.
 
 **Cause.** The openings left the second step unconfirmed, or hid its fall. The final completion skipped it, because telemetry had sized the trip.

@@ -1,5 +1,7 @@
 # Three trips within 0.1 s collapsed the grid
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `corner_cases` sweep (seed 140030030). In a harness with the plant, one tracker and ideal relays, 50 random trips of three
 of the four largest units broke 26 promises that the oracle kept, 7 by a collapse.
 

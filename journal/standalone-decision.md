@@ -1,5 +1,7 @@
 # Deciding with no concentrator
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 The release broke a promise in 142 of 2,048 `blackout` scenarios, and cut-off relays caused about 90 of the 310 failures in
 10,240 `protection` scenarios. A relay had one way to size a loss: a signature, from a clean jump. Beside the largest units,
 inside a line fault or with a wrong filter setting there is none. A rule of thumb sized the rest, and fitted vetoes kept

@@ -1,5 +1,7 @@
 # A step of frequency across a short gap opened a feeder
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer, in replays that followed a [restart of the simulated plant](plant-restart-opened-feeders.md). A PMU's failover can give the same trace.
 On small-island, 28 of 96 steps of 0.035 to 0.18 Hz opened the feeder.
 

@@ -1,5 +1,7 @@
 # Load was counted by presence, not by who heard it
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 Independent model testers of the trip path found 115 to 131% shed with one relay host's link down, a collapse with that link 600 ms
 slow, and 12 MW for 24 when substations reconnected with old openings. Each concentrator counted half of a feeder whenever its
 partner was present, took a late report for a current one, and dated an opening at the report that showed it.

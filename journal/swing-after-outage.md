@@ -1,5 +1,7 @@
 # A swing after an outage counted as a further loss
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a model tester of the shed. 115% was shed for a second trip in a network outage.
 
 **Cause.** The cut was at 105% when telemetry named the trip. The playback's rotors, restarted from a wrong angle, then showed a rise of power among the openings.

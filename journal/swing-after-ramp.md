@@ -1,5 +1,7 @@
 # A ramp outlasts its incident (open)
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 The last steps of a ramp have no jumps, so the 10 s for a recovery shed end early. Scenario `swing-after-ramp` holds since
 [steps after a shed](small-loss-after-shed.md) keep their size. 4 of 245 random ramps still break (known failure `steps-of-a-ramp-are-missed`).
 

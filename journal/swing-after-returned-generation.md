@@ -1,5 +1,7 @@
 # Frequency left the band after generation had returned
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester, as a regression: 51 MW stopped in a fault and returned, and the governors swung under 49.8 Hz after 10 s.
 
 **Cause.** A recovery shed was limited by the net deficit, which was zero. The case had held only because the return was sized too low,

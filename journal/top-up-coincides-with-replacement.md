@@ -1,5 +1,7 @@
 # Cut-off relays topped up a loss just after the fleet had replaced them
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the developers, in studies of two losses with the 46 cheapest relays cut off. Up to 134% was shed.
 
 **Cause.** Those relays shed the first loss alone, take the network to be down, and top it up at 3.6 and 5.6 s. A second loss that they do not identify

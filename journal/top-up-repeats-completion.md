@@ -1,5 +1,7 @@
 # Cut-off relays repeated the fleet's completion
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the known failure `load-ramps-down-on-cut-off-relays`, which shed 117%, and by the `cut_off` sweep.
 
 **Cause.** If only the cheapest relays are cut off and the loss is small, they hold the whole amount and see no fleet. The fleet adds the remainder

@@ -1,5 +1,7 @@
 # Top-ups with no network missed the tolerance
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `blackout` and `cut_off` sweeps. Of 13 failures in 300 `blackout` studies, 9 shed 85 to 89% or 110 to 112%.
 
 **Causes.**

@@ -1,5 +1,7 @@
 # A trip at the end of a gap in the samples was under-shed
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent tester of the trip path, who dropped the whole process bus for 0.7 s. A trip within that time, or up to 0.13 s
 after it, shed 63 to 87%. In studies it was as little as 31%.
 

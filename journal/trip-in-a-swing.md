@@ -1,5 +1,7 @@
 # Cut-off relays missed a trip after a load drop
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `events_faults` sweep. Over half of the buses stayed closed.
 
 **Causes.** The signature named the unit, but the relay also required a fall of twice the earlier swing, which a prompt

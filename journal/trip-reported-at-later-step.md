@@ -1,5 +1,7 @@
 # A trip that relays had shed was shed again
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent model tester: 224 MW for 110, and 51.8 Hz, with all concentrators isolated for 0.2 s at the trip. The tracker lost the
 step, and telemetry then named a later jump, from which no opening counted. A reported trip is now ignored while the flows, the balance and
 the course of frequency all show under a third of it. Test: scenario `trip-reported-at-later-step`. Why the step was lost has not been traced.

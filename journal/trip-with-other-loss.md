@@ -1,5 +1,7 @@
 # A trip together with another loss collapsed the grid
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** a developer's sweep of two losses within 150 ms, and repeated in studies.
 
 **Cause.** The locator explained one jump by several trips, but not by a trip and a source that is no unit. Each was the other's rival, so

@@ -1,5 +1,7 @@
 # A voltage collapse blocked the relays that had to shed
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `blackout` sweep, seed 260010053. With no network and three units off, G01's trip shed 50%, and the grid collapsed.
 
 **Cause.** Within 0.12 s the voltage of 17 substations fell under `undervoltage_pu`, and stayed near 0.5 pu. Their relays had named the unit from 3 to 6 samples, but a relay

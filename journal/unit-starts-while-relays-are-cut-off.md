@@ -1,5 +1,7 @@
 # A unit started while relays were cut off, and they undersized a later loss
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 This stays open. **Found by** a sweep. One relay within the first 60% of a loss of 84 MW stayed closed.
 
 **Cause.** Its table and model omit the started unit and that unit's inertia. Its signature sized the loss at 46 MW, and its fit of the whole trace at 35 MW.

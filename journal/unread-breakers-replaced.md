@@ -1,5 +1,7 @@
 # Substations that opened unseen were replaced
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** an independent tester: 81 MW opened for a trip of 48 MW, with the three cheapest substations cut off (2 of 2 real runs).
 
 **Causes.** Nobody could read those breakers. Their opening showed only as a new jump, and a round replaced them before it was sized.

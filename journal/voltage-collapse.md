@@ -1,5 +1,7 @@
 # A loss that lowered the voltage was shed too late
 
+Superseded by the [measured decision](measured-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `protection` sweep (seeds 74005902, 121000750). The voltage of the whole grid fell to 0.8 pu. That relieved
 the load, so frequency stayed near nominal until machines slipped.
 

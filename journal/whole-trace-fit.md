@@ -1,5 +1,7 @@
 # Cut-off relays stayed closed after a loss that they had measured
 
+Superseded by the [local decision](local-decision.md): the code that this entry describes is [deleted](old-decision-removal.md).
+
 **Found by** the `blackout`, `cut_off` and `events_faults` sweeps. A throw-away harness ran the plant with one decision for each bus,
 either in a closed loop or against the fleet's recorded openings. Its seeds guided the work.
 

@@ -7,7 +7,7 @@ endif()
 # targets would bring their shared dependencies, so this names their archives instead.
 zomara_add_program(zomara-relay)
 target_sources(zomara-relay PRIVATE static/libraries.cpp)
-foreach(name relay_daemon relay relay_log baselines decision local ac estimation supervision bound
+foreach(name relay_daemon relay relay_log baselines decision local ac supervision
              trace signatures runtime bus transport config protocol input core)
   target_link_libraries(zomara-relay PRIVATE $<TARGET_FILE:zomara::${name}>)
   add_dependencies(zomara-relay zomara_${name})

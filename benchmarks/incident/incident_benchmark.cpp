@@ -8,7 +8,6 @@
 #include "common/protocol/model_transfer.hpp"
 #include "common/protocol/routing.hpp"
 #include "concentrator/reports/concentrator.hpp"
-#include "relay/decision/protection.hpp"
 #include "sim/plant/plant.hpp"
 #include "support/modelled_grid.hpp"
 #include "support/table_rows.hpp"
@@ -38,8 +37,7 @@ void apply_input(const Input& input, Concentrator& concentrator, Outbox& outbox)
   }
 }
 
-/// The plant, every concentrator and the voters are real. Other relays only report and follow
-/// rounds.
+/// The plant and every concentrator are real. Relays only report and follow rounds.
 class RecordedFleet {
  public:
   RecordedFleet(std::size_t relay_count, std::uint32_t concentrator_count)
@@ -57,7 +55,6 @@ class RecordedFleet {
       now_ = {now_.monotonic + Concentrator::timer_period, now_.grid + Concentrator::timer_period};
       if (now_.grid > plant_.get_time() + sample_period) {
         plant_.advance_sample();
-        send_votes();
         add_reports(batches);
       }
       for (std::uint32_t index = 0; index < concentrator_count; ++index) {
@@ -82,7 +79,6 @@ class RecordedFleet {
     static const ModelledGrid modelled;
     const auto header = modelled.make_header(start_time);
     models_ = std::vector<ChunkedModel>(modelled.contents.begin(), modelled.contents.end());
-    std::vector<int> relay_counts(grid.buses.size());
     for (const Substation& substation : grid.substations) {
       wire::TableSlice slice;
       *slice.mutable_header() = *header;
@@ -91,31 +87,13 @@ class RecordedFleet {
         wire::TableRow& row = *slice.add_rows() =
             make_armed_row(to_index(feeder), get_rank(feeder), 0);
         row.set_load_mw(static_cast<float>(plant_.get_feeder_mw(feeder)));
-        row.set_is_voter(++relay_counts[to_index(substation.bus)] <= 2);
-        if (row.is_voter()) {
-          Protection& voter =
-              voters_.emplace(feeder, ProtectionSettings{feeder, grid[feeder].breaker_index})
-                  .first->second;
-          voter.set_table(header, row, MonotonicTime::max());
-          voter.set_model(modelled.parse_model(substation.bus));
-        }
       }
       if (!substation.feeders.empty()) {
         const auto message = std::make_shared<wire::Message>();
         message->mutable_table_slice()->set_slice(slice.SerializeAsString());
-        for (const NodeId id : get_concentrators(substation, counts.concentrator_count)) {
-          deliver_input(id.index, {now_, coordinator_id, message});
+        for (std::uint32_t index = 0; index < counts.concentrator_count; ++index) {
+          deliver_input(index, {now_, coordinator_id, message});
         }
-      }
-    }
-  }
-
-  void send_votes() {
-    for (auto& [feeder, voter] : voters_) {
-      ProtectionOutput output;
-      voter.handle_sample(now_, plant_.get_samples()[to_index(feeder)], output);
-      for (std::uint32_t index = 0; output.vote && index < counts.concentrator_count; ++index) {
-        deliver_input(index, {now_, to_node(feeder), output.vote});
       }
     }
   }
@@ -186,7 +164,6 @@ class RecordedFleet {
   std::vector<bool> is_commanded_;
   std::vector<ChunkedModel> models_;  ///< By bus.
   std::vector<Concentrator> concentrators_;
-  std::map<FeederId, Protection> voters_;
 };
 
 void replay_incident(benchmark::State& state) {
@@ -217,7 +194,7 @@ void replay_incident(benchmark::State& state) {
   state.counters["longest_call_ms"] = 1000 * to_seconds(longest_call);
   state.counters["openings"] = fleet.count_openings();
   state.counters["peer_messages"] = std::ranges::count_if(fleet.inputs, [](const Input& input) {
-    return input.now.grid > trip_time && input.message && input.message->has_shard_update();
+    return input.now.grid > trip_time && input.message && input.message->has_fact_update();
   });
 }
 

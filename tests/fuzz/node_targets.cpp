@@ -182,14 +182,9 @@ std::vector<FuzzTarget> list_node_targets() {
        [] { return make_message_seeds(get_recording().concentrator_inputs); }},
       {"coordinator_message", run_coordinator_message,
        [] { return make_message_seeds(get_recording().coordinator_inputs); }},
-      {"loss_vote", run_concentrator_message,
+      {"fact_update", run_concentrator_message,
        [] {
-         return make_message_seeds(get_recording().concentrator_inputs, wire::Message::kLossVote);
-       }},
-      {"shard_update", run_concentrator_message,
-       [] {
-         return make_message_seeds(get_recording().concentrator_inputs,
-                                   wire::Message::kShardUpdate);
+         return make_message_seeds(get_recording().concentrator_inputs, wire::Message::kFactUpdate);
        }},
       {"incident_summary", run_relay_message,
        [] {

@@ -5,11 +5,11 @@
 
 namespace zomara {
 
-/// Ten units at 80 MW with 300 MW s each, and one hypothesis, with a zero signature, for each.
+/// Ten units at 80 MW with 300 MW s each, and one source, with a zero response, for each.
 inline ResponseModel make_synthetic_model(float primary_response_mw = 0) {
-  ResponseModel model{.signatures = std::vector<Signature>(10)};
+  ResponseModel model{.incident_responses = std::vector<IncidentResponse>(10)};
   model.grid.set_id(7);
-  for (std::uint32_t index = 0; index < model.signatures.size(); ++index) {
+  for (std::uint32_t index = 0; index < model.incident_responses.size(); ++index) {
     wire::ModelUnit& unit = *model.grid.add_units();
     unit.set_is_online(true);
     unit.set_output_mw(80);
@@ -20,7 +20,7 @@ inline ResponseModel make_synthetic_model(float primary_response_mw = 0) {
     unit.set_servo_time_s(0.3F);
     unit.set_turbine_time_s(2);
     model.grid.add_tabled_units(index);
-    wire::Hypothesis& hypothesis = *model.grid.add_hypotheses();
+    wire::Hypothesis& hypothesis = *model.grid.add_incident_sources();
     hypothesis.set_unit(index);
     hypothesis.set_mean_mw(80);
     hypothesis.set_sigma_mw(15);

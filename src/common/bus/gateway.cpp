@@ -10,13 +10,13 @@
 namespace zomara {
 namespace {
 
-/// The pause after sending votes, in which the next bundles accumulate.
+/// The pause after sending urgent messages, in which the next bundles accumulate.
 constexpr Duration batching_delay = 400us;
 /// Each lane takes deferrable envelopes at this period, and the lanes are in antiphase.
 constexpr Duration poll_period = 10ms;
-/// While relays vote, a round waits for the reports of the same sample. A poll sends a datagram
+/// After a jump of frequency, a round waits for the newest reports. A poll sends a datagram
 /// to each concentrator, so the period is this times their number.
-constexpr Duration voting_datagram_interval = 600us;
+constexpr Duration urgent_datagram_interval = 600us;
 constexpr Duration stop_poll_period = 50ms;
 
 Duration get_time_until_poll(std::size_t lane, Duration period = poll_period) {
@@ -69,8 +69,8 @@ void Gateway::Port::apply_config_update() {
 
 Gateway::Gateway(const NodeConfig& config)
     : lane_(BusNodes(config).get_lane(config.self)),
-      voting_poll_period_(std::min<Duration>(
-          poll_period, config.server_counts.concentrator_count * voting_datagram_interval)),
+      urgent_poll_period_(std::min<Duration>(
+          poll_period, config.server_counts.concentrator_count * urgent_datagram_interval)),
       layout_(map_bus_layout(config.runtime_directory)),
       inbound_(config, Channel::control, Role::relay),
       notices_(config, Channel::control, Role::concentrator),
@@ -121,11 +121,11 @@ void Gateway::serve_reports(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::urgent);  // A round excludes a relay whose reports are late.
   while (!stop.stop_requested()) {
     forward_outbound(Channel::report);
-    const bool is_voting =
+    const bool is_urgent =
         std::chrono::steady_clock::now() - to_monotonic_time(layout_->notification_ns) <
         2 * sample_period;
     std::this_thread::sleep_for(
-        get_time_until_poll(lane_, is_voting ? voting_poll_period_ : poll_period));
+        get_time_until_poll(lane_, is_urgent ? urgent_poll_period_ : poll_period));
   }
 }
 

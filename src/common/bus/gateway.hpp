@@ -54,7 +54,7 @@ class Gateway {
   };
 
   std::size_t lane_;
-  Duration voting_poll_period_;
+  Duration urgent_poll_period_;
   std::shared_ptr<BusLayout> layout_;
   Port inbound_;
   Port notices_;

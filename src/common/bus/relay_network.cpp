@@ -12,7 +12,7 @@ RelayNetwork::RelayNetwork(const NodeConfig& config, GridTime start_time)
       broadcast_stamps_{start_time, start_time},
       self_(config.self.id),
       reports_use_control_channel_(config.options.naive_shared_queue),
-      reports_are_basic_(!config.options.backup_trip && !config.options.measured_decision),
+      reports_are_basic_(!config.options.backup_trip),
       conditions_(config),
       broadcast_link_(to_index(generate_boot_id()), broadcast_overflow_counter_),
       reports_(config, Channel::report, start_time, {.receive_batch_size = 1}),
@@ -57,6 +57,8 @@ void RelayNetwork::send_report(Now now, NodeId destination, const Report& report
   }
   reports_.flush_payloads(now);
 }
+
+void RelayNetwork::expedite_reports() { layout_->notify_gateway(); }
 
 void RelayNetwork::receive_shared_messages(Now now, const ControlChannel::Handler& handle_message) {
   if (queues_) {

@@ -22,6 +22,9 @@ class RelayNetwork {
   /// Also sends the copies of an injected storm.
   void send_report(Now now, NodeId destination, const Report& report);
 
+  /// Makes the gateway forward the host's reports at its shortest period, for two samples.
+  void expedite_reports();
+
   /// Receives the deferrable messages, and the newest broadcast of each concentrator.
   void receive_shared_messages(Now now, const ControlChannel::Handler& handle_message);
 

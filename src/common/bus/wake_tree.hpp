@@ -9,7 +9,7 @@
 namespace zomara {
 
 /// Each class of relays has its own tree, and the source wakes them in this order.
-enum class WakeClass : std::uint8_t { voter, urgent, deferred };
+enum class WakeClass : std::uint8_t { lead, urgent, deferred };
 
 /// Wakes a host's relays from several cores at once: the source wakes one relay of each group, and
 /// that relay wakes the rest. The source then wakes each group that is not yet finished, so a relay

@@ -37,10 +37,6 @@ struct SystemOptions {
   /// The baseline schemes open only a relay's own breaker.
   bool has_backup_trip() const { return backup_trip && scheme == Scheme::adaptive; }
 
-  /// Sizes a loss from the measured power balance: p99 relief is 160 ms. Turn it on only in studies
-  /// with `unit_meters`. With none it still breaks more promises (journal/measured-decision.md).
-  bool measured_decision = false;
-
   double undervoltage_pu = 0.7;  ///< No element acts on a sample below this.
 
   // From a trip command until the breaker is open, over all breakers.
@@ -75,7 +71,6 @@ void visit_options(Options& options, Visitor&& visit) {
   visit("start_in_shadow", options.start_in_shadow);
   visit("unit_meters", options.unit_meters);
   visit("backup_trip", options.backup_trip);
-  visit("measured_decision", options.measured_decision);
   visit("undervoltage_pu", options.undervoltage_pu);
   visit("min_breaker_time_s", options.min_breaker_time_s);
   visit("max_breaker_time_s", options.max_breaker_time_s);

@@ -88,6 +88,8 @@ class ConcentratorDaemon {
       if (message->has_frequency_trace()) {
         excursions_.add_trace(std::chrono::steady_clock::now(), message->frequency_trace(),
                               config_.options);
+      } else if (message->has_incident_summary()) {
+        reports_.record_disturbance(now.monotonic);
       }
     }
     summary_pacer_.pace_messages(now.monotonic, outbox_);
@@ -109,9 +111,6 @@ class ConcentratorDaemon {
   }
 
   void handle_message(Now now, NodeId sender, const wire::Message& message) {
-    if (message.has_loss_vote()) {
-      reports_.record_vote(now.monotonic);
-    }
     if (message.has_node_counters()) {
       field_drops_.add_report(sender, message.node_counters());
     } else if (message.has_report() && config_.options.naive_shared_queue) {

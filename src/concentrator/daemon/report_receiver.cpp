@@ -5,13 +5,14 @@
 
 #include "common/transport/scheduling.hpp"
 #include "common/transport/wait.hpp"
+#include "model/signatures/shed_schedule.hpp"
 
 namespace zomara {
 namespace {
 
 /// The pause after the socket is drained. Without it nearly every report wakes the thread.
 constexpr Duration batching_delay = 4ms;
-constexpr Duration voting_batching_delay = 1ms;
+constexpr Duration urgent_batching_delay = 1ms;
 constexpr Duration stop_poll_period = 50ms;
 
 }  // namespace
@@ -51,8 +52,9 @@ void ReportReceiver::receive_until_stopped(const std::stop_token& stop, const Ho
       set_thread_priority(required);
     }
     if (!receive_reports(now)) {
-      const bool is_voting = now.monotonic < vote_time_.load() + 2 * sample_period;
-      std::this_thread::sleep_for(is_voting ? voting_batching_delay : batching_delay);
+      const bool is_urgent =
+          now.monotonic < disturbance_time_.load() + 2 * ShedSchedule::summary_period;
+      std::this_thread::sleep_for(is_urgent ? urgent_batching_delay : batching_delay);
       wait_until_readable({channel_.get_descriptor()}, std::min(now.monotonic + stop_poll_period,
                                                                 channel_.get_next_release_time()));
       wake_time = clock.get_now().monotonic;

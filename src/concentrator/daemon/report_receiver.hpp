@@ -29,8 +29,8 @@ class ReportReceiver {
   /// For a report that arrived on the control channel.
   void absorb_report(NodeId sender, const Report& report);
 
-  /// While relays vote, a round waits for their reports, so the thread pauses for less time.
-  void record_vote(MonotonicTime now) { vote_time_ = now; }
+  /// In a disturbance a round waits for the reports, so the thread pauses for less time.
+  void record_disturbance(MonotonicTime now) { disturbance_time_ = now; }
 
   void take_batch(ReportBatch& batch);
 
@@ -41,7 +41,7 @@ class ReportReceiver {
   std::vector<std::pair<NodeId, Report>> received_reports_;
   std::mutex buffer_mutex_;
   ReportBuffer buffer_;
-  std::atomic<MonotonicTime> vote_time_;
+  std::atomic<MonotonicTime> disturbance_time_;
 };
 
 }  // namespace zomara

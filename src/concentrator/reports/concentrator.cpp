@@ -1,12 +1,10 @@
 #include "concentrator/reports/concentrator.hpp"
 
 #include <map>
-#include <variant>
 
 #include "common/protocol/arena_message.hpp"
 #include "common/protocol/meter_reading.hpp"
 #include "concentrator/decision/fleet_monitor.hpp"
-#include "concentrator/incident/incident_monitor.hpp"
 #include "concentrator/reports/island_detector.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
 #include "concentrator/reports/meter_statistics.hpp"
@@ -22,15 +20,6 @@ namespace {
 /// The present commitment, and the two before it for relays that are still fetching.
 constexpr std::size_t cached_models_per_bus = 3;
 
-using Monitor = std::variant<IncidentMonitor, FleetMonitor>;
-
-Monitor make_monitor(const Grid& grid, const SystemOptions& options, std::uint32_t index,
-                     std::uint32_t count) {
-  return options.measured_decision
-             ? Monitor(std::in_place_type<FleetMonitor>, grid, options, index, count)
-             : Monitor(std::in_place_type<IncidentMonitor>, grid, options, index, count);
-}
-
 }  // namespace
 
 class Concentrator::Implementation {
@@ -41,7 +30,7 @@ class Concentrator::Implementation {
         has_backup_trip_(options.has_backup_trip()),
         coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
-        monitor_(make_monitor(grid, options, index, server_counts.concentrator_count)),
+        monitor_(grid, options, index, server_counts.concentrator_count),
         cache_(options, std::move(cache_files)),
         tables_(grid.feeders.size()),
         models_(cached_models_per_bus * grid.buses.size()),
@@ -57,12 +46,8 @@ class Concentrator::Implementation {
     rejected_report_count_ += batch.rejected_count;
     for (const Report& report : batch.reports) {
       if (ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
-        std::visit(
-            [&](auto& monitor) {
-              feeder->is_bus_excluded = monitor.is_bus_excluded(grid_[report.feeder].bus);
-              monitor.handle_report(now.grid, report, feeder->has_sensor_alarm);
-            },
-            monitor_);
+        feeder->is_bus_excluded = monitor_.is_bus_excluded(grid_[report.feeder].bus);
+        monitor_.handle_report(now.grid, report, feeder->has_sensor_alarm);
         trace_.add_report(*feeder);
         cache_.add_report(now.grid, report);
         ++accepted_report_count_;
@@ -77,11 +62,11 @@ class Concentrator::Implementation {
     const std::size_t first_index = outbox.size();
     if (const auto contents = cache_.take_restored_contents(now.grid)) {
       for (const auto& slice : contents->slices) {
-        std::visit([&](auto& monitor) { monitor.handle_slice(now.grid, slice); }, monitor_);
+        monitor_.handle_slice(now.grid, slice);
       }
       set_model(contents->model);
     }
-    std::visit([&](auto& monitor) { monitor.handle_timer(now.grid, outbox); }, monitor_);
+    monitor_.handle_timer(now.grid, outbox);
     islands_.read_reports(now.grid, shard_);
     islands_.annotate_summaries(std::span(outbox).subspan(first_index));
     log_.handle_timer(now.grid, outbox);
@@ -100,24 +85,12 @@ class Concentrator::Implementation {
   void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
     const std::size_t first_index = outbox.size();
     bool is_valid = false;
-    if (sender.role == Role::relay && message.has_loss_vote()) {
-      auto* monitor = std::get_if<IncidentMonitor>(&monitor_);
-      is_valid = monitor == nullptr ||
-                 monitor->handle_vote(now.grid, FeederId{sender.index}, message.loss_vote());
-    } else if (sender.role == Role::relay && message.has_heartbeat_boot_id()) {
-      is_valid = true;
-    } else if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
+    if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
       is_valid = handle_relay_message(now, FeederId{sender.index}, message, outbox);
     } else if (sender.role == Role::coordinator && sender.index < coordinators_.size()) {
       is_valid = handle_coordinator_message(now, sender, message, outbox);
-    } else if (sender.role == Role::concentrator && message.has_shard_update()) {
-      auto* monitor = std::get_if<IncidentMonitor>(&monitor_);
-      is_valid = monitor != nullptr &&
-                 monitor->handle_update(now.grid, sender.index, message.shard_update(), outbox);
     } else if (sender.role == Role::concentrator && message.has_fact_update()) {
-      auto* monitor = std::get_if<FleetMonitor>(&monitor_);
-      is_valid = monitor != nullptr &&
-                 monitor->handle_update(now.grid, sender.index, message.fact_update(), outbox);
+      is_valid = monitor_.handle_update(now.grid, sender.index, message.fact_update(), outbox);
     } else if (message.has_meter_reading()) {
       is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }
@@ -132,7 +105,7 @@ class Concentrator::Implementation {
  private:
   void set_model(const std::string& content) {
     if (const auto model = parse_response_model(content)) {
-      std::visit([&](auto& monitor) { monitor.set_model(model->grid); }, monitor_);
+      monitor_.set_model(model->grid);
     }
   }
 
@@ -144,11 +117,7 @@ class Concentrator::Implementation {
     }
     ++accepted_reading_count_;
     meters_.add_reading(UnitId{sender.index}, reading);
-    std::visit(
-        [&](auto& monitor) {
-          monitor.handle_meter_reading(now.grid, UnitId{sender.index}, reading);
-        },
-        monitor_);
+    monitor_.handle_meter_reading(now.grid, UnitId{sender.index}, reading);
     return true;
   }
 
@@ -222,7 +191,7 @@ class Concentrator::Implementation {
         break;
       }
     }
-    std::visit([&](auto& monitor) { monitor.handle_slice(now.grid, slice); }, monitor_);
+    monitor_.handle_slice(now.grid, slice);
     return true;
   }
 
@@ -256,7 +225,7 @@ class Concentrator::Implementation {
   bool has_backup_trip_;
   std::vector<NodeId> coordinators_;
   Shard shard_;
-  Monitor monitor_;
+  FleetMonitor monitor_;
   RestartCache cache_;
   TableDistributor tables_;
   ShardModelCache models_;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t max_set_count = 3;
 
-/// Signatures hold while less than this share of the generation, or of the load, has moved.
+/// Response models hold while less than this share of the generation, or of the load, has moved.
 constexpr double max_moved_share = 0.1;
 
 /// A change of loading must last this long, so that an incident and its telemetry cause one job.
@@ -80,13 +80,12 @@ double compute_load_ratio(const Grid& grid, const stored::TableRows& table) {
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
                                               const ModelJob& job, std::size_t thread_count) {
   auto set = std::make_shared<ModelSet>();
-  bool is_checked = false;  // Every bus has the same hypotheses.
+  bool is_checked = false;  // Every bus has the same sources.
   for (const std::string& content : build_response_models(grid, options, job, thread_count)) {
     if (!is_checked && !content.empty()) {
       is_checked = true;
       const auto model = parse_response_model(content);
-      set->has_power_flow =
-          model && model->grid.hypotheses_size() + model->grid.incident_sources_size() > 0;
+      set->has_power_flow = model && !model->grid.incident_sources().empty();
     }
     set->models.emplace_back(content);
   }

@@ -12,7 +12,7 @@ namespace zomara {
 
 struct ModelSet {
   std::vector<ChunkedModel> models;  ///< By bus.
-  bool has_power_flow = true;        ///< Otherwise the models have no hypothesis.
+  bool has_power_flow = true;        ///< Otherwise the models have no source.
 };
 
 /// The state of the grid in the newest committed table, so that all coordinators build the same

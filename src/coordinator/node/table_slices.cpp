@@ -69,25 +69,25 @@ std::int64_t get_block_end_ns(const wire::TableHeader& header, const wire::Table
                                   : std::max(overrides.inhibited_until_ns(), earliest_end_ns);
 }
 
-/// Returns, by feeder, the relays that publish their estimate. The relays of one bus measure nearly
-/// the same trace, so a few suffice. Those of the highest ranks have no breaker to open meanwhile.
-std::vector<bool> select_voters(const Grid& grid, const stored::TableRows& table,
-                                const Positions& positions) {
-  constexpr std::size_t voters_per_bus = 2;
+/// Returns, by feeder, the relays that are woken first. The relays of one bus measure nearly the
+/// same trace, so a few suffice. Those of the highest ranks have no breaker to open meanwhile.
+std::vector<bool> select_lead_relays(const Grid& grid, const stored::TableRows& table,
+                                     const Positions& positions) {
+  constexpr std::size_t lead_relays_per_bus = 2;
   std::vector<std::vector<int>> feeders_by_bus(grid.buses.size());
   for (int feeder = 0; feeder < table.rows_size(); ++feeder) {
     feeders_by_bus[to_index(grid.feeders[feeder].bus)].push_back(feeder);
   }
-  std::vector<bool> is_voter(table.rows_size());
+  std::vector<bool> is_lead(table.rows_size());
   for (std::vector<int>& feeders : feeders_by_bus) {
-    const auto end = feeders.begin() + std::min(feeders.size(), voters_per_bus);
+    const auto end = feeders.begin() + std::min(feeders.size(), lead_relays_per_bus);
     std::ranges::partial_sort(feeders, end, std::greater(), [&](int feeder) {
       const FeederRow row = decode_row(table.rows(feeder));
       return std::tuple(!row.is_estimated, row.load_mw != 0, positions[feeder].rank());
     });
-    std::for_each(feeders.begin(), end, [&](int feeder) { is_voter[feeder] = true; });
+    std::for_each(feeders.begin(), end, [&](int feeder) { is_lead[feeder] = true; });
   }
-  return is_voter;
+  return is_lead;
 }
 
 /// Builds one row at a time in the same message, so a table needs no allocation for each feeder.
@@ -99,7 +99,7 @@ class RowBuilder {
       orders_.push_back(
           compute_positions(options, table_, *state.tables.find_order(order.order_id())));
     }
-    is_voter_ = select_voters(grid, table_, orders_.front());
+    is_lead_ = select_lead_relays(grid, table_, orders_.front());
   }
 
   /// The result is valid until the next call.
@@ -119,7 +119,7 @@ class RowBuilder {
         std::chrono::ceil<std::chrono::milliseconds>(std::max(lead, Duration::zero())).count());
     row_.set_blocked_until_ns(get_block_end_ns(table_.header(), row_, state_.settings));
     row_.set_shadow_trip_ns(to_nanoseconds(state_.shadow_trip_times[feeder]));
-    row_.set_is_voter(is_voter_[feeder]);
+    row_.set_is_lead(is_lead_[feeder]);
     row_.set_is_unsheddable(planned.state != wire::FEEDER_DISARMED &&
                             !grid_.feeders[feeder].is_sheddable);
     return row_;
@@ -135,7 +135,7 @@ class RowBuilder {
   const stored::TableRows& table_;
   const CommittedState& state_;
   std::vector<Positions> orders_;
-  std::vector<bool> is_voter_;
+  std::vector<bool> is_lead_;
   wire::TableRow row_;
 };
 
@@ -152,19 +152,14 @@ std::vector<std::reference_wrapper<const Substation>> interleave_substations(con
   return substations;
 }
 
-void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice,
-                const ConcentratorPair& concentrators, Outbox& outbox) {
+void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, Outbox& outbox) {
   auto message = std::make_shared<wire::Message>();
   wire::SignedTableSlice& signed_slice = *message->mutable_table_slice();
   signed_slice.set_slice(slice.SerializeAsString());
   signed_slice.set_coordinator(config.index);
   signed_slice.set_signature(config.sign(SignatureKind::table_slice, signed_slice.slice()));
-  if (config.options.measured_decision) {
-    send_to_each(list_node_ids(Role::concentrator, config.server_counts.concentrator_count),
-                 message, outbox);
-  } else {
-    send_to_each(concentrators, message, outbox);
-  }
+  send_to_each(list_node_ids(Role::concentrator, config.server_counts.concentrator_count), message,
+               outbox);
 }
 
 }  // namespace
@@ -194,8 +189,7 @@ void send_table(const CoordinatorConfig& config, const CommittedState& state,
         }
         *slice.add_rows() = row;
       }
-      send_slice(config, slice,
-                 get_concentrators(substation, config.server_counts.concentrator_count), outbox);
+      send_slice(config, slice, outbox);
     }
   }
 }

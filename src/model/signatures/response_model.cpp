@@ -27,13 +27,10 @@ bool is_valid_grid(const wire::GridModel& grid) {
   const auto is_valid_hypothesis = [&](const wire::Hypothesis& item) {
     return is_unit(item.unit()) && item.mean_mw() > 0 && item.sigma_mw() > 0 &&
            item.probability() > 0 &&
-           std::isfinite(item.mean_mw() + item.sigma_mw() + item.probability() +
-                         item.surplus_share() + item.surplus_sigma());
+           std::isfinite(item.mean_mw() + item.sigma_mw() + item.probability());
   };
   return std::ranges::all_of(grid.units(), is_valid_unit) &&
          std::ranges::all_of(grid.tabled_units(), is_unit) &&
-         std::ranges::all_of(grid.hypotheses(), is_valid_hypothesis) &&
-         std::ranges::all_of(grid.sources(), is_valid_hypothesis) &&
          std::ranges::all_of(grid.incident_sources(), is_valid_hypothesis);
 }
 
@@ -41,10 +38,6 @@ bool is_finite_signature(std::span<const SignatureRow> signature) {
   return std::ranges::all_of(signature, [](const SignatureRow& row) {
     return std::isfinite(row.mean + row.residual.get_value() + row.scale.get_value());
   });
-}
-
-bool is_finite_response(const StepResponse& response) {
-  return is_finite_signature(response.loss) && is_finite_signature(response.shed);
 }
 
 bool is_finite_incident(const IncidentResponse& response) {
@@ -58,13 +51,6 @@ std::string serialize_response_model(const ResponseModel& model) {
   wire::BusModel message;
   message.set_format_version(format_version);
   *message.mutable_grid() = model.grid;
-  if (!model.signatures.empty()) {
-    message.set_signatures(model.signatures.data(), model.signatures.size() * sizeof(Signature));
-  }
-  if (!model.step_responses.empty()) {
-    message.set_step_responses(model.step_responses.data(),
-                               model.step_responses.size() * sizeof(StepResponse));
-  }
   if (!model.incident_responses.empty()) {
     message.set_incident_responses(model.incident_responses.data(),
                                    model.incident_responses.size() * sizeof(IncidentResponse));
@@ -88,28 +74,18 @@ std::shared_ptr<const ResponseModel> parse_response_model(std::string_view conte
     return reject(fmt::format("the response model has format version {}, expected {}",
                               message.format_version(), format_version));
   }
-  const std::string& bytes = message.signatures();
   if (!is_valid_grid(message.grid()) ||
-      bytes.size() != message.grid().hypotheses_size() * sizeof(Signature) ||
-      message.step_responses().size() != message.grid().sources_size() * sizeof(StepResponse) ||
       message.incident_responses().size() !=
           message.grid().incident_sources_size() * sizeof(IncidentResponse)) {
-    return reject("the response model has an invalid unit, hypothesis or signature count");
+    return reject("the response model has an invalid unit, source or response count");
   }
   auto model = std::make_shared<ResponseModel>();
   model->grid.Swap(message.mutable_grid());
-  model->signatures.resize(model->grid.hypotheses_size());
-  bytes.copy(reinterpret_cast<char*>(model->signatures.data()), bytes.size());
-  model->step_responses.resize(model->grid.sources_size());
-  message.step_responses().copy(reinterpret_cast<char*>(model->step_responses.data()),
-                                message.step_responses().size());
   model->incident_responses.resize(model->grid.incident_sources_size());
   message.incident_responses().copy(reinterpret_cast<char*>(model->incident_responses.data()),
                                     message.incident_responses().size());
-  if (!std::ranges::all_of(model->signatures, is_finite_signature) ||
-      !std::ranges::all_of(model->step_responses, is_finite_response) ||
-      !std::ranges::all_of(model->incident_responses, is_finite_incident)) {
-    return reject("the response model has a signature value that is not finite");
+  if (!std::ranges::all_of(model->incident_responses, is_finite_incident)) {
+    return reject("the response model has a response value that is not finite");
   }
   return model;
 }

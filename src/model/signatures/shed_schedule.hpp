@@ -91,15 +91,6 @@ struct ShedSchedule {
         hold_fall_hz((options.nominal_hz - options.minimum_hz) / 2),
         emergency_fall_hz(0.46 * (options.nominal_hz - options.minimum_hz)) {}
 
-  /// The sample at which connected relays shed an identified loss. Any wait beyond their own need
-  /// gives cut-off relays an undisturbed trace from which to size it.
-  int get_fleet_sample(double rocof_hz_per_s, bool is_tabled) const {
-    if (rocof_hz_per_s < urgent_hz_per_s) {
-      return std::max(signature_length - get_visible_count(), confirmation_count);
-    }
-    return is_tabled ? jump_count : confirmation_count;
-  }
-
   /// From the fleet's sample until every relay has measured an opening, if the network works. Two
   /// samples allow for late relays.
   int get_visible_count() const { return round_trip_count + min_breaker_count + 2; }

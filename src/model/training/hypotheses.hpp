@@ -5,11 +5,7 @@
 
 namespace zomara {
 
-/// Lists the credible losses: each tabled unit, online or not, and a source of no inertia at each
-/// of up to 48 buses. Sizes are uniform within each hypothesis.
-std::vector<wire::Hypothesis> list_hypotheses(const Grid& grid, const ModelInputs& inputs);
-
-/// Losses that share one step response.
+/// Losses that share one response.
 struct LossSource {
   wire::Hypothesis hypothesis;
   std::vector<std::uint32_t> buses;  ///< Of a region, or the bus of a unit.

@@ -9,11 +9,14 @@
 #include "model/ac/system.hpp"
 #include "model/trace/trace.hpp"
 #include "model/training/hypotheses.hpp"
+#include "model/training/loss_simulation.hpp"
 #include "model/training/shed_draw.hpp"
-#include "model/training/signature_fit.hpp"
 
 namespace zomara {
 namespace {
+
+/// Fewer simulations than this cannot determine a response.
+constexpr std::size_t min_simulation_count = factor_count + 4;
 
 constexpr double period_s = to_seconds(sample_period);
 constexpr int row_count = 2 * incident_response_length;

@@ -2,19 +2,12 @@
 
 #include <cstring>
 
-#include "common/core/parallel.hpp"
 #include "common/protocol/keys.hpp"
 #include "model/signatures/unit_states.hpp"
-#include "model/training/frame_interpolation.hpp"
-#include "model/training/hypotheses.hpp"
 #include "model/training/incident_response_fit.hpp"
-#include "model/training/signature_fit.hpp"
-#include "model/training/step_response_fit.hpp"
 
 namespace zomara {
 namespace {
-
-constexpr int simulations_per_hypothesis = 32;
 
 wire::GridModel describe_grid(const Grid& grid, const ModelInputs& inputs) {
   wire::GridModel model;
@@ -39,34 +32,6 @@ wire::GridModel describe_grid(const Grid& grid, const ModelInputs& inputs) {
   return model;
 }
 
-struct TrainedHypothesis {
-  wire::Hypothesis hypothesis;
-  std::vector<Signature> signatures;  ///< By bus.
-};
-
-/// Returns nothing if too few of the simulations have a power flow.
-std::optional<TrainedHypothesis> train_hypothesis(const Grid& grid, const SystemOptions& options,
-                                                  const ModelInputs& inputs,
-                                                  const std::vector<bool>& has_relay,
-                                                  const wire::Hypothesis& hypothesis,
-                                                  std::size_t index) {
-  // Units share their draws, so that chance does not favour one of two similar units.
-  Random random(hypothesis.has_unit() ? 0 : index);
-  std::vector<SimulatedLoss> losses =
-      simulate_losses(grid, options, inputs, hypothesis, simulations_per_hypothesis, random);
-  interpolate_between_frames(losses, options.frames_per_s, random);
-  if (losses.size() < min_simulation_count) {
-    return std::nullopt;
-  }
-  TrainedHypothesis result{hypothesis, std::vector<Signature>(grid.buses.size())};
-  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
-    if (has_relay[bus]) {
-      result.signatures[bus] = fit_signature(hypothesis, losses, bus);
-    }
-  }
-  return result;
-}
-
 }  // namespace
 
 std::vector<std::string> build_response_models(const Grid& grid, const SystemOptions& options,
@@ -78,26 +43,8 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
     has_relay[to_index(feeder.bus)] = true;
   }
 
-  const std::vector<wire::Hypothesis> hypotheses =
-      options.measured_decision ? std::vector<wire::Hypothesis>() : list_hypotheses(grid, inputs);
-  std::vector<std::optional<TrainedHypothesis>> results(hypotheses.size());
-  run_in_parallel(hypotheses.size(), thread_count, [&](std::size_t index) {
-    results[index] = train_hypothesis(grid, options, inputs, has_relay, hypotheses[index], index);
-  });
-  std::erase(results, std::nullopt);
-
-  for (const std::optional<TrainedHypothesis>& result : results) {
-    *model.add_hypotheses() = result->hypothesis;
-  }
-  const std::vector<TrainedSource> sources =
-      options.measured_decision ? std::vector<TrainedSource>()
-                                : train_sources(grid, options, inputs, thread_count);
-  for (const TrainedSource& source : sources) {
-    *model.add_sources() = source.hypothesis;
-  }
   const std::vector<TrainedIncident> incidents =
-      options.measured_decision ? train_incidents(grid, options, inputs, thread_count)
-                                : std::vector<TrainedIncident>();
+      train_incidents(grid, options, inputs, thread_count);
   for (const TrainedIncident& incident : incidents) {
     *model.add_incident_sources() = incident.source;
   }
@@ -109,12 +56,6 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
   for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
     if (has_relay[bus]) {
       ResponseModel response{model};
-      for (const std::optional<TrainedHypothesis>& result : results) {
-        response.signatures.push_back(result->signatures[bus]);
-      }
-      for (const TrainedSource& source : sources) {
-        response.step_responses.push_back(source.responses[bus]);
-      }
       for (const TrainedIncident& incident : incidents) {
         response.incident_responses.push_back(incident.responses[bus]);
       }

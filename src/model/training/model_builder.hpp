@@ -25,7 +25,7 @@ struct ModelInputs {
 
 /// Simulates every credible loss, and returns the serialized `ResponseModel` of each bus. It takes
 /// about a core-second, and `thread_count` does not change the result. A state with no power flow
-/// gives models with no hypothesis, with which only the rules that need no signature act.
+/// gives models with no source, with which only the rules that need no response act.
 std::vector<std::string> build_response_models(const Grid& grid, const SystemOptions& options,
                                                const ModelInputs& inputs,
                                                std::size_t thread_count = 1);

@@ -32,8 +32,8 @@ constexpr Duration disk_load_timeout = 1s;
 constexpr int max_batches_per_iteration = 8;
 /// A relay that has tripped stays urgent this long, because its signals let others top up the cut.
 constexpr Duration urgency_hold_time = 300ms;
-/// Scoring an onset takes 3.5 KB for each hypothesis, and replacing a model takes two copies of it.
-constexpr std::size_t scoring_heap_size = 1 << 20;
+/// A `LossFilter` allocates its tracks at a jump, and replacing a model takes two copies of it.
+constexpr std::size_t incident_heap_size = 1 << 20;
 
 static_assert(BusSubscriber::max_backlog_count * sample_period >= PauseDetector::min_pause,
               "A stall that the relay does not treat as a pause must lose no sample");
@@ -128,14 +128,17 @@ class RelayDaemon {
       handle_inputs(wake_time);
       const bool is_urgent = relay_.is_urgent(wake_time);
       const WakeConditions conditions = relay_.get_wake_conditions(wake_time);
+      if (conditions.has_urgent_reports) {
+        network_.expedite_reports();
+      }
       update_wake_group(wake_time, is_urgent, conditions);
       if (wake_group_ != wake_group) {
         return;
       }
       // A shed makes hundreds of relays urgent at once, when the host has no time for page faults.
       if (wake_group.wake_class != WakeClass::deferred && !conditions.has_incident &&
-          !std::exchange(has_scoring_heap_, true)) {
-        prefault_heap(scoring_heap_size);
+          !std::exchange(has_incident_heap_, true)) {
+        prefault_heap(incident_heap_size);
       }
       if (is_socket_readable_) {
         std::this_thread::yield();  // The real-time class would let a flood keep the core.
@@ -161,7 +164,7 @@ class RelayDaemon {
     // With no tables the whole fleet is urgent, and must not starve the servers that would arm it.
     if (is_urgent && relay_.has_fresh_table(now)) {
       urgent_until_ = now.grid + urgency_hold_time;
-      wake_group_.wake_class = conditions.is_voter ? WakeClass::voter : WakeClass::urgent;
+      wake_group_.wake_class = conditions.is_lead ? WakeClass::lead : WakeClass::urgent;
     } else if (now.grid >= urgent_until_ && !relay_.is_logging(now)) {
       wake_group_.wake_class = WakeClass::deferred;
     }
@@ -272,7 +275,7 @@ class RelayDaemon {
   WakeGroup wake_group_;
   GridTime urgent_until_;
   bool is_socket_readable_ = false;
-  bool has_scoring_heap_ = false;
+  bool has_incident_heap_ = false;
   const ControlChannel::Handler handle_message_ = [this](NodeId sender,
                                                          const wire::Message& message) {
     const Now now = clock_.get_now();

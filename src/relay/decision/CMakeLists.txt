@@ -1,1 +1,1 @@
-zomara_add_library(decision PUBLIC zomara::estimation zomara::supervision PRIVATE zomara::local)
+zomara_add_library(decision PUBLIC zomara::trace zomara::supervision PRIVATE zomara::local)

@@ -5,17 +5,10 @@
 #include "relay/decision/connection_supervision.hpp"
 #include "relay/decision/island_rules.hpp"
 #include "relay/decision/round_follower.hpp"
-#include "relay/decision/standalone_scheme.hpp"
 #include "relay/local/local_decision.hpp"
 
 namespace zomara {
 namespace {
-
-/// A relay that is not cut off receives a table at least this often.
-constexpr Duration max_table_interval = 2s;
-
-/// A lower voltage is a failed input or a dead bus, and not a line fault.
-constexpr double dead_input_pu = 0.02;
 
 // One feeder's load wanders by less than the first share. A change beyond the second is its own
 // switching or a failed input, and says nothing of other feeders.
@@ -35,101 +28,60 @@ struct Protection::Implementation : ProtectionState {
       : ProtectionState(relay_settings),
         baseline(std::move(scheme)),
         supervisor(settings.options),
-        identifier(settings.options),
         fixed_stage(settings.fixed_stage, settings.options),
         stage_blocking(settings.options),
         connection(settings.options),
         rounds(*this),
-        standalone(settings.options) {
-    if (settings.options.measured_decision) {
-      local.emplace(settings.options);
-    }
-  }
+        local(settings.options) {}
 
   bool is_adaptive() const { return settings.options.scheme == Scheme::adaptive && !baseline; }
 
   void update_history(const Sample& sample) {
     const SampleIndex previous_index = std::exchange(sample_index, to_sample_index(sample.time));
     if (sample_index - previous_index > schedule.get_settling_count()) {
-      resumption_index = history.resumption_index = sample_index;
-    }
-    // If the network works, only an outage that the concentrators have had too stops their
-    // summaries. They then size the loss late, and an earlier opening would break the order.
-    const auto& header = tables.get_newest().header;
-    if (sample_index - previous_index > ShedSchedule::min_outage_count && header &&
-        sample.time - to_grid_time(header->planned_ns()) < max_table_interval) {
-      history.outage_index = sample_index;
-    }
-    if (sample.voltage_pu > dead_input_pu && sample.voltage_pu < settings.options.undervoltage_pu) {
-      history.undervoltage_index = sample_index;
+      resumption_index = sample_index;
     }
     std::uint64_t mask = sample.interrupted_breakers;
     for (std::size_t index = 0; index < sample.breakers.size(); ++index) {
       mask |= std::uint64_t{sample.breakers[index].is_open} << index;
     }
     if ((mask & ~std::exchange(open_breakers, mask)) != 0) {
-      if (sample_index - std::exchange(history.opening_index, sample_index) > signature_length) {
-        history.first_opening_index = sample_index;
-      }
+      opening_index = sample_index;
     }
   }
 
   void apply_adaptive_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
-    const double deviation_hz = sample.frequency_hz - settings.options.nominal_hz;
-    disturbances.add_sample(sample_index, deviation_hz, sample.voltage_pu);
-    if (local) {
-      local->add_sample(sample_index, deviation_hz, sample.voltage_pu);
-    } else {
-      identifier.add_sample(sample_index, deviation_hz, sample.voltage_pu);
-      if (tables.get_newest().row.is_voter() && identifier.write_vote(vote)) {
-        auto message = std::make_shared<wire::Message>();
-        message->mutable_loss_vote()->Swap(&vote);
-        output.vote = std::move(message);
+    if (quality == SampleQuality::blocked) {
+      local.add_blocked_sample(sample_index, sample.voltage_pu);
+      if (!supervisor.has_voltage_collapse()) {
+        return;
       }
-      standalone.read_sample(identifier.get_trace(), history);
+    } else {
+      const double deviation_hz = sample.frequency_hz - settings.options.nominal_hz;
+      disturbances.add_sample(sample_index, deviation_hz, sample.voltage_pu);
+      local.add_sample(sample_index, deviation_hz, sample.voltage_pu);
     }
-    decide_alone(now, sample, output);
-  }
-
-  void apply_local_decision(Now now, ProtectionOutput& output) {
-    if (const std::optional<LocalStep> step = local->decide_step(
-            {quality == SampleQuality::decaying, tables.get_opened_mw(), load_ratio,
-             history.opening_index, quality == SampleQuality::blocked})) {
-      const bool is_loss = step->rule == LocalRule::share || step->rule == LocalRule::whole;
-      apply_step(now,
-                 {step->mw, is_loss ? wire::RULE_OWN_BOUND : wire::RULE_TOP_UP, step->onset_index,
-                  step->unit},
-                 output);
+    // A relay with a backlog reads its old samples before the summary that is waiting.
+    if (connection.may_decide_alone(sample.time) && tables.get_latched().is_fresh(now.monotonic)) {
+      decide_alone(now, sample, output);
     }
   }
 
   /// `sample` is either in the trace, or blocked by a voltage collapse.
   void decide_alone(Now now, const Sample& sample, ProtectionOutput& output) {
-    // A relay with a backlog reads its old samples before the summary that is waiting.
-    const RelayTable& table = tables.get_latched();
-    if (!connection.may_decide_alone(sample.time) || !table.is_fresh(now.monotonic)) {
-      return;
-    }
-    const auto position = table.find_active_position(now.monotonic, sample.time);
+    const auto position = tables.get_latched().find_active_position(now.monotonic, sample.time);
     const bool is_blocked = quality == SampleQuality::blocked;
     if (position && !has_incident() && !is_blocked) {
       load_ratio = compute_load_ratio(load_mw, position->load_mw);
     }
-    if (local) {
-      return apply_local_decision(now, output);
-    }
-    const StandaloneInputs inputs{
-        table.header.get(),
-        history,
-        position ? position->get_threshold_mw() - tables.get_shed_amount_mw() : 0,
-        quality == SampleQuality::decaying,
-        tables.get_shed_amount_mw(),
-        load_ratio,
-        tables.get_opened_mw()};
-    if (const std::optional<ShedStep> step =
-            is_blocked ? standalone.size_voltage_collapse(identifier, inputs)
-                       : standalone.evaluate_rules(identifier, inputs)) {
-      apply_step(now, *step, output);
+    if (const std::optional<LocalStep> step =
+            local.decide_step({quality == SampleQuality::decaying, tables.get_opened_mw(),
+                               load_ratio, opening_index, is_blocked})) {
+      const bool is_loss = step->rule == LocalRule::share || step->rule == LocalRule::whole;
+      apply_step(now,
+                 {step->mw, is_loss ? wire::RULE_OWN_BOUND : wire::RULE_TOP_UP, step->onset_index,
+                  step->unit},
+                 output);
     }
   }
 
@@ -142,36 +94,23 @@ struct Protection::Implementation : ProtectionState {
   }
 
   void follow_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output) {
-    const std::optional<RoundReach> reach = rounds.follow_round(now, summary, output);
-    if (!reach) {
-      return;
-    }
-    const auto& [step, added_mw, absent_mw] = *reach;
-    const LocalStep local_step{added_mw + absent_mw, LocalRule::round, step.onset_index, step.unit};
-    tables.add_shed_amount(now.grid, local ? local->follow_round(local_step) : local_step.mw);
-    standalone.record_fleet_loss(
-        {std::max(step.mw, summary.round().reserved_mw() / ShedSchedule::cut_off_share), step.rule,
-         step.onset_index, step.unit});
-    standalone.record_shed(sample_index, added_mw, absent_mw);
-    if (step.unit) {
-      identifier.record_trip(step.unit, step.onset_index);
+    if (const std::optional<ShedStep> step = rounds.follow_round(now, summary, output)) {
+      tables.add_shed_amount(now.grid, local.follow_round({step->mw, LocalRule::round,
+                                                           step->onset_index, step->unit}));
     }
   }
 
   std::unique_ptr<BaselineScheme> baseline;
   SampleSupervisor supervisor;
-  LossIdentifier identifier;
   FixedStageElement fixed_stage;
   StageBlocking stage_blocking;
   SplitSupervision split_supervision;
   ConnectionSupervision connection;
   RoundFollower rounds;
-  StandaloneScheme standalone;
-  std::optional<LocalDecision> local;  ///< It replaces `standalone` with `measured_decision`.
+  LocalDecision local;
 
   std::uint64_t open_breakers = ~std::uint64_t{0};
-  SampleHistory history;
-  wire::LossVote vote;  ///< Reused, so that a quiet sample allocates nothing.
+  SampleIndex opening_index = to_sample_index(distant_past);  ///< Of a breaker of the substation.
 
   double load_mw = 0;
   double load_ratio = 1;  ///< It stays constant during an incident.
@@ -187,11 +126,7 @@ Protection::~Protection() = default;
 void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& header,
                            const wire::TableRow& row, MonotonicTime expiry) {
   implementation_->rounds.add_header(*header);
-  implementation_->identifier.set_header(header);
-  if (implementation_->local) {
-    implementation_->local->set_header(header);
-  }
-  implementation_->standalone.record_connection();
+  implementation_->local.set_header(header);
   implementation_->tables.set_table({header, row, expiry});
   implementation_->backup.set_table(implementation_->tables.get_newest());
 }
@@ -199,10 +134,7 @@ void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& heade
 BackupTrip& Protection::get_backup() { return implementation_->backup; }
 
 void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
-  if (implementation_->local) {
-    implementation_->local->set_model(model);
-  }
-  implementation_->identifier.set_model(std::move(model));
+  implementation_->local.set_model(std::move(model));
 }
 
 void Protection::set_load_mw(double load_mw) { implementation_->load_mw = load_mw; }
@@ -225,13 +157,8 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   }
   state.quality = state.supervisor.classify_sample(sample);
   state.backup.handle_sample(now, sample, state.tables.get_latched(), state.supervisor.has_alarm());
-  if (state.quality == SampleQuality::blocked && state.local) {
-    state.local->add_blocked_sample(state.sample_index, sample.voltage_pu);
-  }
-  if (state.quality != SampleQuality::blocked && state.is_adaptive()) {
+  if (state.is_adaptive()) {
     state.apply_adaptive_scheme(now, sample, output);
-  } else if (state.supervisor.has_voltage_collapse() && state.is_adaptive()) {
-    state.decide_alone(now, sample, output);
   }
   if (state.quality == SampleQuality::valid && state.baseline) {
     state.apply_baseline(now, sample, output);
@@ -263,7 +190,6 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   };
   // No round counts a shadowed relay, so with none it decides alone.
   if (status.is_timely && (status.has_live_round || !is_shadowed())) {
-    state.standalone.record_connection();
     const std::vector<FeederId>& feeders = state.settings.substation_feeders;
     const double deviation_hz =
         get_island_deviation_hz(summary, feeders.empty() ? state.settings.feeder : feeders.front());
@@ -310,14 +236,13 @@ bool Protection::has_incident() const {
 }
 
 bool Protection::is_sizing_loss() const {
-  return implementation_->local ? implementation_->disturbances.has_falling_onset()
-                                : implementation_->identifier.has_falling_onset();
+  return implementation_->disturbances.has_falling_onset();
 }
 
 bool Protection::is_urgent(Now now) const {
   const Implementation& state = *implementation_;
   const RelayTable& table = state.tables.get_latched();
-  if (table.row.is_voter()) {
+  if (table.row.is_lead()) {
     return true;
   }
   if (state.control.is_open() || state.control.is_opening()) {

@@ -12,7 +12,6 @@ namespace zomara {
 struct ResponseModel;
 
 struct ProtectionOutput {
-  std::shared_ptr<const wire::Message> vote;  ///< For every concentrator.
   std::optional<TripDecision> trip;
   std::vector<BackupDecision> backup_trips;
 };

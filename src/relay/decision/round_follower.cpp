@@ -121,8 +121,8 @@ void RoundFollower::back_up_round(Now now, const wire::IncidentSummary& summary,
   describe_backup_decisions(make_step(round), output);
 }
 
-std::optional<RoundReach> RoundFollower::follow_round(Now now, const wire::IncidentSummary& summary,
-                                                      ProtectionOutput& output) {
+std::optional<ShedStep> RoundFollower::follow_round(Now now, const wire::IncidentSummary& summary,
+                                                    ProtectionOutput& output) {
   if (state_.settings.options.backup_trip) {
     back_up_round(now, summary, output);
   }
@@ -152,9 +152,9 @@ std::optional<RoundReach> RoundFollower::follow_round(Now now, const wire::Incid
 
   const double added_mw = std::max(0.0, step.mw - round_amount_mw_);
   round_amount_mw_ = std::max(round_amount_mw_, step.mw);
-  return RoundReach{
-      step, added_mw,
-      std::max(0.0, bound_reach_mw(now, round) - state_.tables.get_shed_amount_mw() - added_mw)};
+  ShedStep reach = step;
+  reach.mw = std::max(added_mw, bound_reach_mw(now, round) - state_.tables.get_shed_amount_mw());
+  return reach;
 }
 
 /// Whether no round can have followed `round`, which has expired. A concentrator that missed a

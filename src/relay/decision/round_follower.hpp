@@ -4,13 +4,6 @@
 
 namespace zomara {
 
-/// How much further into the latched table a round has opened than the earlier ones.
-struct RoundReach {
-  ShedStep step;  ///< The round's whole amount.
-  double added_mw = 0;
-  double absent_mw = 0;  ///< The load of the relays that the round passes over.
-};
-
 /// Checks the concentrators' rounds against the relay's own trace, and opens what they cover.
 class RoundFollower {
  public:
@@ -20,10 +13,10 @@ class RoundFollower {
   /// Takes the header of each new table.
   void add_header(const wire::TableHeader& header);
 
-  /// The round of `summary` has not expired. Returns nothing if the relay refuses it, or has no
-  /// position in its order. The caller adds the reach to the table latch.
-  std::optional<RoundReach> follow_round(Now now, const wire::IncidentSummary& summary,
-                                         ProtectionOutput& output);
+  /// The round of `summary` has not expired. Returns how much further into the latched table it
+  /// opens than the earlier rounds, or nothing if the relay refuses it or has no position in it.
+  std::optional<ShedStep> follow_round(Now now, const wire::IncidentSummary& summary,
+                                       ProtectionOutput& output);
 
   /// While the newest round reserves the load of silent relays, none of them has been replaced. A
   /// relay that reconnects by its deadline therefore opens, although `round` has expired.

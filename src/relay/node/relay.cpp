@@ -80,8 +80,6 @@ class Relay::Implementation {
                        std::ssize(config_.substation_feeders)),
         concentrators_(get_concentrators(config_.substation_feeders.front(),
                                          config_.server_counts.concentrator_count)),
-        all_concentrators_(
-            list_node_ids(Role::concentrator, config_.server_counts.concentrator_count)),
         protection_(make_protection_settings(config_),
                     services_.make_baseline != nullptr ? services_.make_baseline(config_.options)
                                                        : nullptr),
@@ -131,7 +129,7 @@ class Relay::Implementation {
     shadow_.send_trip(now.monotonic, concentrators_, output.messages);
     // Verifying a model takes as long as 15 samples, so a host's relays must not do it before a
     // round.
-    if (!has_model_ || table_conditions_.is_voter || !protection_.is_sizing_loss()) {
+    if (!has_model_ || !protection_.is_sizing_loss()) {
       install_model(model_fetcher_.poll_model(now, concentrators_, output.messages));
     }
 
@@ -182,13 +180,14 @@ class Relay::Implementation {
     const ProtectionStatus status = protection_.get_status(now);
     const bool is_connected = status.readiness == Readiness::connected;
     conditions.follows_rounds = is_connected || status.readiness == Readiness::ready ||
-                                (conditions.is_voter && status.operable_breakers != 0);
+                                (conditions.is_lead && status.operable_breakers != 0);
     conditions.has_incident = protection_.has_incident();
+    conditions.has_urgent_reports = conditions.is_lead && protection_.is_sizing_loss();
     // A connected relay opens only on a round, and no local rule acts within two samples of a jump.
     const bool may_decide =
         !is_connected && (protection_.is_sizing_loss() || !status.is_sample_valid ||
                           steady_monitor_.get_last_excursion() == sample_time_);
-    conditions.may_defer_sample = is_redundant_ && !conditions.is_voter && has_fresh_table(now) &&
+    conditions.may_defer_sample = is_redundant_ && !conditions.is_lead && has_fresh_table(now) &&
                                   status.readiness != Readiness::opening &&
                                   !(may_decide && is_urgent(now));
     return conditions;
@@ -318,17 +317,11 @@ class Relay::Implementation {
                             make_relay_row(slice_.header(), *row), table_.get_expiry());
       table_conditions_ = {.rank = find_lowest_rank(*row),
                            .rank_count = slice_.header().feeder_count(),
-                           .is_voter = row->is_voter()};
+                           .is_lead = row->is_lead()};
       protection_.get_backup().set_shadow_mode(
           std::ranges::any_of(row->positions(), &wire::RankPosition::is_shadowed));
       add_neighbour_rows();
       is_redundant_ = slice_.is_redundant() && needs_model_;
-    }
-    // Each side derives the session key at its first message, which must not be a vote.
-    if (row->is_voter() && !config_.options.measured_decision) {
-      auto heartbeat = std::make_shared<wire::Message>();
-      heartbeat->set_heartbeat_boot_id(to_index(boot_id_));
-      send_to_each(all_concentrators_, heartbeat, output.messages);
     }
     return true;
   }
@@ -341,7 +334,7 @@ class Relay::Implementation {
     for (std::uint32_t index = 0; index < config_.substation_feeders.size(); ++index) {
       if (const wire::TableRow* row = find_valid_row(slice_, config_.substation_feeders[index])) {
         protection_.get_backup().add_row(index, slice_.header().planned_ns(), *row);
-        if (table_conditions_.is_voter) {
+        if (table_conditions_.is_lead) {
           table_conditions_.rank = std::min(table_conditions_.rank, find_lowest_rank(*row));
         }
       }
@@ -398,9 +391,6 @@ class Relay::Implementation {
   }
 
   void apply_decision(Now now, const ProtectionOutput& decision, RelayOutput& output) {
-    if (decision.vote) {
-      send_to_each(all_concentrators_, decision.vote, output.messages);
-    }
     // An adaptive trip follows the ranking, in which a block takes effect for the fleet at once.
     if (decision.trip &&
         !(decision.trip->command.mode == TripMode::fallback && block_.is_active(now.grid))) {
@@ -534,7 +524,6 @@ class Relay::Implementation {
   std::uint32_t breaker_index_;
   std::int64_t status_offset_;  ///< In samples.
   ConcentratorPair concentrators_;
-  std::vector<NodeId> all_concentrators_;
   GridTime sample_time_ = GridTime::min();
   BreakerState breaker_;
   bool is_breaker_known_ = false;

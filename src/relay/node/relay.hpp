@@ -22,7 +22,7 @@ struct OutgoingReport {
 
 /// The driver performs the members in this order and clears them after every call.
 struct RelayOutput {
-  Outbox messages;  ///< First, because the fleet's round waits for the votes.
+  Outbox messages;
   std::optional<BreakerCommand> command;
   std::vector<BackupCommand> backup_commands;
   /// With backup trip, for a sample on which the relay could decide alone. See `TripVoter`.
@@ -55,14 +55,15 @@ struct RelayCounters {
 
 /// Which inputs the driver must deliver at once.
 struct WakeConditions {
-  /// The lowest in any order of the newest table, or 0 without one. With backup trip, a voter has
-  /// that of its substation, so that the first relays to wake open every feeder of a round.
+  /// The lowest in any order of the newest table, or 0 without one. With backup trip, a lead relay
+  /// has that of its substation, so that the first relays to wake open every feeder of a round.
   std::uint32_t rank = 0;
   std::uint32_t rank_count = 0;
-  bool is_voter = false;
+  bool is_lead = false;
   bool follows_rounds = false;  ///< A round that reaches `rank` may open a breaker.
   bool has_incident = false;
-  /// No trip, vote, log record or bus reading is delayed if the next sample waits for the one
+  bool has_urgent_reports = false;  ///< This lead relay sees a fall that a round may answer.
+  /// No trip, log record or bus reading is delayed if the next sample waits for the one
   /// after.
   bool may_defer_sample = false;
 };

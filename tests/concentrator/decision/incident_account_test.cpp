@@ -274,6 +274,23 @@ TEST(IncidentAccount, FindsNoDeficitInLoadThatReturns) {
   EXPECT_EQ(run.highest_deficit_mw, 0);
 }
 
+TEST(IncidentAccount, ExcludesOneBusWithAWrongFrequency) {
+  for (const double fall_hz_per_s : {0.05, 1.0, 100.0}) {
+    SCOPED_TRACE(fall_hz_per_s);
+    TrackedGrid run;
+    run.corrupt_frame = [fall_hz_per_s](BusFrame& frame) {
+      const double elapsed_s = to_seconds(to_sample_time(frame.index) - event_time);
+      frame.deviations_hz[0] -= elapsed_s < 5 ? std::clamp(fall_hz_per_s * elapsed_s, 0.0, 2.0) : 0;
+    };
+    run.run_until(event_time + 4s);
+    EXPECT_TRUE(run.estimator.get_trace().is_excluded(0));
+    run.run_until(event_time + 7s);
+    EXPECT_FALSE(run.estimator.get_trace().is_excluded(0));
+    EXPECT_FALSE(run.was_frequency_low);
+    EXPECT_EQ(run.highest_deficit_mw, 0);
+  }
+}
+
 TEST(IncidentAccount, SizesATripWhoseBusReadsASmallOffset) {
   for (const float offset_hz : {-0.06F, -0.02F, 0.02F}) {
     TrackedGrid run;

@@ -142,7 +142,8 @@ TEST_F(ForwardingTest, FetchesModelOnceAndLimitsRateToRelays) {
 class OtherGridRevision : public ConcentratorFixture, public testing::WithParamInterface<int> {
  protected:
   OtherGridRevision() {
-    ResponseModel response = make_synthetic_model();
+    ResponseModel response = {make_synthetic_model().grid};
+    response.grid.clear_incident_sources();  // The model then fits one request.
     while (response.grid.units_size() < GetParam()) {
       response.grid.add_tabled_units(response.grid.units_size());
       *response.grid.add_units() = wire::ModelUnit(response.grid.units(0));

@@ -11,10 +11,6 @@ from device_deployment import start_deployment, wait_until
 from test_goose import GooseDeployment
 
 
-class MeasuredDeployment(GooseDeployment):
-    system_keys = "measured_decision = true\n"
-
-
 def measure_trip(deployment, unit):
     """Returns the delay of each trip frame of the first second, in ms."""
     time.sleep(deployment.options.pause_s + random.uniform(0, 0.02))
@@ -35,7 +31,7 @@ def main():
     parser = argparse.ArgumentParser(add_help=False)
     parser.add_argument("--trips", type=int, default=20)
     parser.add_argument("--pause-s", type=float, default=15)
-    with start_deployment(__doc__, parents=[parser], deployment_type=MeasuredDeployment,
+    with start_deployment(__doc__, parents=[parser], deployment_type=GooseDeployment,
                           protocols=["goose"]) as deployment:
         wait_until("arm is accepted",
                    lambda: deployment.run_command("arm", "--all", must_succeed=False), 60)

@@ -30,8 +30,6 @@ def write_capture(raw_socket, path):
 
 
 class GooseDeployment(DeviceDeployment):
-    system_keys = ""
-
     def __init__(self, options, directory):
         super().__init__(options, directory)
         self.line = read_rows(options.grid / "lines.csv")[0]["line"]
@@ -53,7 +51,7 @@ class GooseDeployment(DeviceDeployment):
             f"line,host,status_point\n{self.line},north,BAY1CTRL/LineXCBR1.Pos\n")
         path = self.directory / "deployment.toml"
         path.write_text('unit_points = "unit_points.csv"\nline_points = "line_points.csv"\n'
-                        + path.read_text().replace("[system]\n", "[system]\n" + self.system_keys))
+                        + path.read_text())
 
 
 def wait_for_alarm_text(deployment, text):

@@ -1,1 +1,1 @@
-zomara_add_test(training zomara::training zomara::input zomara::plant zomara::replay)
+zomara_add_test(training zomara::training zomara::trace zomara::input zomara::plant zomara::replay)

@@ -1,12 +1,14 @@
 #include <gtest/gtest.h>
 
 #include "common/protocol/model_transfer.hpp"
-#include "model/signatures/vote_format.hpp"
+#include "model/trace/swing_model.hpp"
 #include "model/training/hypotheses.hpp"
 #include "support/modelled_grid.hpp"
 
 namespace zomara {
 namespace {
+
+constexpr int last_frequency_row = 2 * incident_response_length - 2;
 
 class ModelBuilder : public testing::Test {
  protected:
@@ -34,47 +36,41 @@ TEST_F(ModelBuilder, IsIndependentOfThreadCountAndGivesEveryBusOneModelId) {
   EXPECT_NE(build_first_model().grid.id(), id);
 }
 
-TEST_F(ModelBuilder, EverySourceHasASignatureThatFollowsTheSwingEquation) {
+TEST_F(ModelBuilder, ResponsesFollowTheSwingEquationAndAShedCancelsItsLoss) {
   const ResponseModel model = build_first_model();
   UnitStates units;
   units.apply_header(model.grid, make_steady_header(grid, grid.dispatches[0].output_mw, {}));
   std::set<std::pair<bool, std::uint32_t>> sources;
-  for (int index = 0; index < model.grid.hypotheses_size(); ++index) {
-    const wire::Hypothesis& hypothesis = model.grid.hypotheses(index);
-    sources.emplace(hypothesis.has_unit(), hypothesis.bus());
-    const double inertial_fall_hz = hypothesis.mean_mw() *
-                                    compute_rocof_per_mw(model.grid, units, hypothesis, 50) *
-                                    to_seconds(signature_length * sample_period);
-    // The load's response to voltage can only reduce the fall.
-    const double fall_hz = -model.signatures[index][2 * signature_length - 2].mean;
-    EXPECT_GT(fall_hz, 0.25 * inertial_fall_hz) << index;
-    EXPECT_LT(fall_hz, 1.1 * inertial_fall_hz) << index;
-  }
-  EXPECT_EQ(sources.size(), grid.units.size() + grid.buses.size());
-}
-
-TEST_F(ModelBuilder, StepResponsesFollowTheSwingEquationAndAShedCancelsItsLoss) {
-  const ResponseModel model = build_first_model();
-  UnitStates units;
-  units.apply_header(model.grid, make_steady_header(grid, grid.dispatches[0].output_mw, {}));
-  ASSERT_GT(model.grid.sources_size(), grid.buses.size());
-  for (int index = 0; index < model.grid.sources_size(); ++index) {
+  for (int index = 0; index < model.grid.incident_sources_size(); ++index) {
+    const wire::Hypothesis& source = model.grid.incident_sources(index);
+    if (!is_loss(source)) {
+      continue;
+    }
+    sources.emplace(source.has_unit(), source.has_unit() ? source.unit() : source.bus());
+    SwingModel swing(model.grid, units, {}, 0);
+    if (source.has_unit()) {
+      swing.set_trip(source.unit(), 0);
+    }
     const double expected_hz =
-        compute_rocof_per_mw(model.grid, units, model.grid.sources(index), 50) *
-        to_seconds(get_step_age(signature_length - 1) * sample_period);
-    const StepResponse& response = model.step_responses[index];
-    EXPECT_NEAR(response.loss[2 * signature_length - 2].mean / expected_hz, -1, 0.4) << index;
-    EXPECT_NEAR(response.shed[2 * signature_length - 2].mean / expected_hz, 1, 0.4) << index;
-    EXPECT_NEAR(model.grid.sources(index).surplus_share(), 0, 0.2) << index;
+        to_seconds(incident_response_length * sample_period) / swing.get_inertia(0);
+    const IncidentResponse& response = model.incident_responses[index];
+    // The load's response to voltage can only reduce the fall.
+    EXPECT_GT(-response.loss[last_frequency_row].mean, 0.6 * expected_hz) << index;
+    EXPECT_LT(-response.loss[last_frequency_row].mean, 1.1 * expected_hz) << index;
+    EXPECT_NEAR(response.shed[last_frequency_row].mean / expected_hz, 1, 0.4) << index;
+    EXPECT_NEAR(response.surplus.mean, 0, 0.2) << index;
   }
+  EXPECT_EQ(sources.size(),
+            grid.buses.size() +
+                std::ranges::count_if(inputs.output_mw, [](auto mw) { return mw.has_value(); }));
 }
 
-TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheSignatures) {
+TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheResponses) {
   // Of each last frequency sample, from every factor but the size.
   const auto compute_variance = [this] {
     double variance = 0;
-    for (const Signature& signature : build_first_model().signatures) {
-      const SignatureRow& row = signature[2 * signature_length - 2];
+    for (const IncidentResponse& response : build_first_model().incident_responses) {
+      const SignatureRow& row = response.loss[last_frequency_row];
       for (int factor = 1; factor < factor_count; ++factor) {
         variance += std::pow(row.scale.get_value() * row.loadings[factor], 2);
       }
@@ -90,15 +86,16 @@ TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheSignatures) {
                        {CommonParameter::load_voltage_exponent, {1.2, 0.1}}};
   EXPECT_LT(compute_variance(), default_variance);
 
+  inputs.parameters.clear();
   inputs.inertia_relative_sigma = 0.1;
   EXPECT_GT(compute_variance(), default_variance);
 }
 
-TEST_F(ModelBuilder, StateWithNoPowerFlowGivesAValidModelWithNoHypothesis) {
+TEST_F(ModelBuilder, StateWithNoPowerFlowGivesAValidModelWithNoSource) {
   for (Line& line : grid.lines) {
     line.reactance_pu = 1000;
   }
-  EXPECT_EQ(build_first_model().grid.hypotheses_size(), 0);
+  EXPECT_EQ(build_first_model().grid.incident_sources_size(), 0);
 }
 
 TEST_F(ModelBuilder, GivesAValidModelForDegenerateStates) {
@@ -120,35 +117,29 @@ TEST_F(ModelBuilder, GivesAValidModelForDegenerateStates) {
   }
 }
 
-TEST_F(ModelBuilder, ModelAndVoteOfTheLargestGridFitTheirMessages) {
+TEST_F(ModelBuilder, ModelOfTheLargestGridFitsItsMessages) {
+  // The built-in grid has as many regions and lines as a model keeps.
+  grid = load_grid();
+  inputs = make_model_inputs(grid);
   ResponseModel model = build_first_model();
-  grid.buses.resize(max_bus_count);
+  const auto count_units = [](const auto& sources, auto get_source) {
+    return std::ranges::count_if(sources, &wire::Hypothesis::has_unit, get_source);
+  };
+  const auto unit_count = count_units(model.grid.incident_sources(), std::identity());
   grid.units.resize(max_unit_count, grid.units[0]);
   inputs.output_mw.resize(max_unit_count, 20);
-  inputs.bus_load_mw.resize(max_bus_count, 10);
+  const auto max_count = count_units(list_sources(grid, inputs, 1, 1), &LossSource::hypothesis);
+  for (auto count = unit_count; count < max_count; ++count) {
+    *model.grid.add_incident_sources() = model.grid.incident_sources(0);
+    model.incident_responses.emplace_back();
+  }
   model.grid.mutable_bus_load_mw()->Resize(max_bus_count, 10);
   model.grid.mutable_tabled_units()->Resize(max_tabled_unit_count, max_unit_count - 1);
   model.grid.mutable_open_lines()->Resize(max_line_count / 10, max_line_count - 1);
   while (model.grid.units_size() < std::ssize(grid.units)) {
     *model.grid.add_units() = model.grid.units(0);
   }
-  // The last hypothesis is of no unit, so it has every other field.
-  const std::size_t hypothesis_count = list_hypotheses(grid, inputs).size();
-  const wire::Hypothesis hypothesis = *model.grid.hypotheses().rbegin();
-  model.signatures.resize(hypothesis_count);
-  while (model.grid.hypotheses_size() < std::ssize(model.signatures)) {
-    *model.grid.add_hypotheses() = hypothesis;
-  }
   EXPECT_LE(serialize_response_model(model).size(), max_model_chunk_count * model_chunk_size);
-
-  wire::Message message;
-  wire::LossVote& vote = *message.mutable_loss_vote();
-  vote.set_model_id(1);
-  vote.set_onset_index(1);
-  vote.set_sample_index(1);
-  vote.set_evidence(1);
-  vote.mutable_entries()->resize(count_vote_entries(model.grid) * sizeof(VoteEntry));
-  EXPECT_LE(message.ByteSizeLong(), max_message_size);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include "common/core/random.hpp"
 #include "common/input/grid_files.hpp"
 #include "coordinator/tables/ranking.hpp"
-#include "model/signatures/shed_schedule.hpp"
+#include "model/signatures/cut_off_contract.hpp"
 #include "ops/replay/relay_replay.hpp"
 #include "sim/plant/plant.hpp"
 #include "support/input_error.hpp"
@@ -57,11 +57,9 @@ Recording make_sag_recording(Random& random) {
 }
 
 TEST(RelayReplay, OpensOnUnitTripOnceAConnectedFleetWouldHaveShed) {
-  const ShedSchedule schedule{SystemOptions()};
-  const int sample_count = schedule.jump_count + schedule.get_visible_count() + 1;
   const double opening_s = get_replay().find_opening_time_s(record_largest_trip()).value_or(0);
   EXPECT_GT(opening_s, event_s);
-  EXPECT_LE(opening_s, event_s + to_seconds(sample_count * sample_period));
+  EXPECT_LE(opening_s, event_s + to_seconds(CutOffContract::overdue_count * sample_period));
 }
 
 TEST(RelayReplay, OpensOnRampWithoutVoltageStepBeforeFixedStage) {

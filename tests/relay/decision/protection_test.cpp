@@ -23,7 +23,7 @@ struct TestRelay {
                     .is_sheddable = is_sheddable,
                     .fixed_stage = FixedStage{48.3, 0.06}}) {
     auto model = std::make_shared<ResponseModel>(ResponseModel{make_synthetic_model().grid});
-    model->grid.clear_hypotheses();
+    model->grid.clear_incident_sources();
     model->grid.mutable_units(0)->set_max_mw(170);  // A fall of 1.4 Hz/s is then a credible loss.
     protection.set_model(model);
     set_table(make_armed_row(own_feeder, own_rank, preceding_mw));

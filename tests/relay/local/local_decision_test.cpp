@@ -27,7 +27,6 @@ class LocalFleet : public testing::Test {
   };
 
   LocalFleet() {
-    options.measured_decision = true;
     options.backup_trip = true;
     contents = build_response_models(grid, options, make_model_inputs(grid), 2);
     for (std::size_t index = 0; index < grid.feeders.size(); ++index) {

@@ -128,13 +128,13 @@ TEST_F(TableTest, ReportsATableWhoseSignatureItCannotVerify) {
 }
 
 ChunkedModel make_chunked_model() {
-  ResponseModel content{.signatures = std::vector<Signature>(20)};
+  ResponseModel content{.incident_responses = std::vector<IncidentResponse>(4)};
   wire::ModelUnit& unit = *content.grid.add_units();
   unit.set_droop_pu(0.05F);
   unit.set_servo_time_s(1);
   unit.set_turbine_time_s(1);
-  while (content.grid.hypotheses_size() < std::ssize(content.signatures)) {
-    wire::Hypothesis& hypothesis = *content.grid.add_hypotheses();
+  while (content.grid.incident_sources_size() < std::ssize(content.incident_responses)) {
+    wire::Hypothesis& hypothesis = *content.grid.add_incident_sources();
     hypothesis.set_mean_mw(10);
     hypothesis.set_sigma_mw(1);
     hypothesis.set_probability(0.05F);
@@ -142,15 +142,15 @@ ChunkedModel make_chunked_model() {
   return ChunkedModel(serialize_response_model(content));
 }
 
-TEST_F(TableTest, RedundantRelayDefersSamplesUnlessItVotesOrMayDecideAlone) {
+TEST_F(TableTest, RedundantRelayDefersSamplesUnlessItLeadsOrMayDecideAlone) {
   const ChunkedModel model = make_chunked_model();
   std::uint64_t version = 0;
-  const auto deliver_table = [&](bool is_redundant, bool is_voter) {
+  const auto deliver_table = [&](bool is_redundant, bool is_lead) {
     wire::TableSlice slice = make_slice(++version);
     slice.set_model_hash(model.get_hash());
     slice.set_is_redundant(is_redundant);
     slice.mutable_header()->add_unit_output_mw(1000);
-    slice.mutable_rows(0)->set_is_voter(is_voter);
+    slice.mutable_rows(0)->set_is_lead(is_lead);
     deliver_message(sign_slice(slice));
   };
   const auto may_defer = [&] { return relay->get_wake_conditions(now).may_defer_sample; };

@@ -151,9 +151,12 @@ TEST_P(KnownFailure, ShowsItsExpectedFailure) {
   const Verdict verdict = judge_study(scenario);
   std::set<std::string> expected_kinds = read_comment_values(scenario, "expected_failure");
   ASSERT_FALSE(expected_kinds.empty()) << format_verdict(verdict);
-  if (const auto kinds = read_comment_values(scenario, "expected_with_full_wiring");
-      GetParam().second == Wiring::full && !kinds.empty()) {
-    expected_kinds = kinds;
+  const auto full_kinds = read_comment_values(scenario, "expected_with_full_wiring");
+  ASSERT_FALSE(expected_kinds.contains("none") &&
+               (full_kinds.empty() || full_kinds.contains("none")))
+      << "neither wiring expects a failure: move the file to tests/sim/study/scenarios";
+  if (GetParam().second == Wiring::full && !full_kinds.empty()) {
+    expected_kinds = full_kinds;
   }
   if (expected_kinds.contains("none")) {
     EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);

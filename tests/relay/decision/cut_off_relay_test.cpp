@@ -1,6 +1,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "common/core/random.hpp"
+#include "model/signatures/cut_off_contract.hpp"
 #include "relay/decision/protection.hpp"
 #include "sim/plant/plant.hpp"
 #include "support/modelled_grid.hpp"
@@ -39,8 +41,11 @@ class CutOffRelay : public testing::Test, protected ModelledGrid {
     return trip;
   }
 
+  /// No neighbour backs it up.
   Protection make_relay(FeederId feeder, double preceding_mw, Duration table_age = {}) const {
-    Protection relay({.feeder = feeder, .breaker_index = grid[feeder].breaker_index});
+    Protection relay({.feeder = feeder,
+                      .breaker_index = grid[feeder].breaker_index,
+                      .options = {.backup_trip = false}});
     relay.set_model(parse_model(grid[feeder].bus));
     relay.set_table(make_header(start_time - table_age),
                     make_armed_row(to_index(feeder), 50, preceding_mw), MonotonicTime(28s));
@@ -152,12 +157,25 @@ TEST_F(CutOffRelay, OpensWithinSixtyPercentOfTheDeficitAndNotBeyondIt) {
 // The fleet replaces silent relays after this time, so a later opening would shed their load twice.
 TEST_F(CutOffRelay, ActsEarlyWithOldTelemetryOrRoundedFrequency) {
   CutOffCase trip = make_trip(0);
-  trip.duration = 450ms;
+  trip.duration = (CutOffContract::clear_count + 1) * sample_period;
   trip.table_age = 15s;
   expect_local_action_in_order(trip);
   trip.table_age = 0s;
   trip.frequency_resolution_hz = 0.01;
   expect_local_action_in_order(trip);
+}
+
+TEST_F(CutOffRelay, StaysClosedInSagsAndLoadRejections) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Random random(seed);
+    const auto bus = to_id<BusId>(random.draw_index(grid.buses.size()));
+    const VoltageSag sag{bus, random.draw_uniform(0.7, 0.98), random.draw_uniform(-20, 20),
+                         random.draw_uniform(0.06, 0.5)};
+    for (const PlantEvent& event : {PlantEvent(sag), PlantEvent(LoadStep{bus, -3.0 * seed})}) {
+      EXPECT_EQ(count_trips({.events = {{0s, event}}, .duration = deadline}, 0), 0)
+          << "seed " << seed;
+    }
+  }
 }
 
 TEST_F(CutOffRelay, StaysClosedWhenLoadDropsAndReturns) {

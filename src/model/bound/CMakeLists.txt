@@ -1,1 +1,0 @@
-zomara_add_library(bound PUBLIC zomara::signatures)

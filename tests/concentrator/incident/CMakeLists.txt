@@ -1,1 +1,0 @@
-zomara_add_test(incident zomara::incident zomara::input zomara::plant)

@@ -1,1 +1,0 @@
-zomara_add_test(bound zomara::bound)
