@@ -159,7 +159,9 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
   const double moved_mw = sum_moved_mw(step);
   Eigen::Index bus = 0;
   const double size_mw = std::abs(step.size.mean_mw);
-  Eigen::VectorXd flows_mw = std::copysign(1.0, step.size.mean_mw) * residuals.drawn_mva.real();
+  Eigen::VectorXd flows_mw = std::copysign(1.0, step.size.mean_mw) *
+                             remove_open_line_flows(recorder_.get_context(), residuals,
+                                                    step.before_index, step.last_index + 1);
   const double flow_mw = flows_mw.maxCoeff(&bus);
   // The ends of a line are in one zone if the fault has left either with no reading.
   const BalanceSample& before = *find_by_index(recorder_.get_history(), step.before_index);

@@ -43,6 +43,9 @@ constexpr double site_error_share = 0.05;
 /// The standard deviation of the share of the other sources that loads a lost one's lines.
 constexpr double site_share_sigma = 0.5;
 
+/// Each end of an open line shows at least this share of the flow that the model gives it.
+constexpr double min_open_line_share = 0.7;
+
 /// The squared residual of a zone that has no unit, and the variances of its two errors.
 /// Each has the MW and then the Mvar.
 struct ZoneError {
@@ -167,6 +170,30 @@ std::optional<double> measure_network_misfit(const BalanceContext& context, Samp
     misfit = std::min(misfit, compute_misfit(errors, std::max(1.0, earlier_misfit)).value_or(0));
   }
   return misfit;
+}
+
+Eigen::VectorXd remove_open_line_flows(const BalanceContext& context, const BusResiduals& residuals,
+                                       SampleIndex before, SampleIndex first) {
+  const SampleIndex last = context.history.back().index;
+  Eigen::VectorXd drawn_mw = residuals.drawn_mva.real();
+  Eigen::VectorXd angles_rad = Eigen::VectorXd::Zero(drawn_mw.size());
+  for (SampleIndex index = first; index <= last; ++index) {
+    angles_rad += compute_phasor_changes(context.history, before, index).imag() /
+                  static_cast<double>(last - first + 1);
+  }
+  for (const auto& [from, to, mw_per_rad, resistance_ratio] : context.network.get_branches()) {
+    const double flow_mw = mw_per_rad * (angles_rad[from] - angles_rad[to]);
+    double& from_mw = drawn_mw[static_cast<Eigen::Index>(residuals.zones[from])];
+    double& to_mw = drawn_mw[static_cast<Eigen::Index>(residuals.zones[to])];
+    if (const double share = std::min(-from_mw / flow_mw, to_mw / flow_mw);
+        share > min_open_line_share) {
+      // What a line carried before it opened with the step remains.
+      const double removed_mw = std::min(share, 1.0) * flow_mw;
+      from_mw += removed_mw;
+      to_mw -= removed_mw;
+    }
+  }
+  return drawn_mw;
 }
 
 std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, SampleIndex before,

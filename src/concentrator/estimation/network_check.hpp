@@ -20,6 +20,12 @@ Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleInd
 std::optional<double> measure_network_misfit(const BalanceContext& context, SampleIndex before,
                                              SampleIndex first, SampleIndex last);
 
+/// `residuals.drawn_mva` in MW, without the flows of lines that were already open at sample
+/// `before` and that the model has in service. `residuals` are of the samples from `first` on.
+/// Their ends draw opposite amounts, each at least that flow.
+Eigen::VectorXd remove_open_line_flows(const BalanceContext& context, const BusResiduals& residuals,
+                                       SampleIndex before, SampleIndex first);
+
 /// Missing samples lose the angles, but the lines' resistance shows a step of `mw` in the voltages
 /// too. Returns the bus whose lost source best explains their change from sample `before` to the
 /// newest, if it explains much of it.

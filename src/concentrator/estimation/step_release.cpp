@@ -57,7 +57,7 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
     return false;
   }
   // An oscillation moves the playback, but keeps frequency in the steady band.
-  if (step.has_switched_line || step.is_gradual) {
+  if (step.is_gradual) {
     return outlasts_fault && (outlasts_return || !step.follows_fault) && has_fallen && total.is_low;
   }
   if (step.follows_fault || held.is_remainder) {

@@ -74,6 +74,13 @@ TEST_P(StepClassification, OpensNothingForTheLossesThatAnOpenLineAdds) {
               HoldsPromises());
 }
 
+TEST_P(StepClassification, LocatesALossBesideALineThatIsStillOpen) {
+  EXPECT_THAT(
+      run_events("{at_s = 0, type = 'line_trip', line = 'L10'}," + format_loss(3.5, "S09", 20),
+                 GetParam()),
+      HoldsPromises());
+}
+
 TEST_P(StepClassification, AForcedOscillationOpensNothingAndMisleadsNoLoss) {
   for (const double period_s : {0.5, 0.9, 2.0}) {
     const std::string oscillation = fmt::format(
