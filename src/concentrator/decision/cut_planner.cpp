@@ -182,11 +182,14 @@ void CutPlanner::measure_top_up(const DeficitEstimator& estimator, ShedSoFar she
   }
 }
 
+bool CutPlanner::has_fresh_top_up(SampleIndex now) const {
+  return top_up_ && top_up_->first_index == get_first_index() &&
+         now - top_up_->index < ShedSchedule::max_fault_count;
+}
+
 /// Raises `request` to what frequency needs. Returns whether that is more.
 bool CutPlanner::request_top_up(SampleIndex now, CutRequest& request) const {
-  if (!top_up_ || top_up_->first_index != get_first_index() ||
-      now - top_up_->index >= ShedSchedule::max_fault_count ||
-      top_up_->total_mw <= request.target_mw) {
+  if (!has_fresh_top_up(now) || top_up_->total_mw <= request.target_mw) {
     return false;
   }
   request.target_mw = top_up_->total_mw;
@@ -218,14 +221,25 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
   unread_load_ = sum_unread_load(entries, request.reach_mw);
   load_error_mw_ = sum_load_error_mw(entries);
   const SampleIndex newest = estimator.get_newest_index();
+  // The next feeder is so large that the cut would pass the tolerance with it, and misses it
+  // without.
+  const bool is_blocked = is_under_shed(sum_progress(entries, request.reach_mw).possible_mw,
+                                        std::min(request.target_mw, request.limit_mw)) &&
+                          !select_rank(entries, request);
   if (newest >= evaluated_index_ + evaluation_period_count) {
     // Every concentrator evaluates the same samples.
     evaluated_index_ = newest - newest % evaluation_period_count;
     const double shed_mw = sum_progress(entries, request.reach_mw).expected_mw;
-    measure_top_up(estimator, {shed_mw, std::max(0.0, request.target_mw - shed_mw),
+    measure_top_up(estimator, {shed_mw, is_blocked ? 0 : std::max(0.0, request.target_mw - shed_mw),
                                list_entries(newest - max_need_window_count)});
   }
-  const bool is_top_up = request_top_up(newest, request);
+  bool is_top_up = request_top_up(newest, request);
+  if (is_blocked && has_fresh_top_up(newest)) {
+    const double inertia = estimator.get_swing_model().get_inertia(newest);
+    request.limit_mw =
+        std::max(request.limit_mw, incident_.net.mean_mw + schedule_.get_safe_surplus_mw(inertia));
+    is_top_up = true;
+  }
   const std::optional<CutSelection> selection = select_rank(entries, request);
   if (!selection) {
     return std::nullopt;

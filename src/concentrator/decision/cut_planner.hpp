@@ -42,6 +42,7 @@ class CutPlanner {
   CutRequest request_deficit(const DeficitEstimator& estimator,
                              std::span<const LedgerEntry> entries) const;
   void measure_top_up(const DeficitEstimator& estimator, ShedSoFar shed);
+  bool has_fresh_top_up(SampleIndex now) const;
   bool request_top_up(SampleIndex now, CutRequest& request) const;
 
   /// The sample from which openings count toward the present cut.

@@ -65,13 +65,14 @@ bool is_voltage_collapsing(const DeficitEstimator& estimator, const ShedSchedule
   }
   const SampleIndex first =
       std::max(find_settled_index(estimator) + schedule.jump_count, means.get_oldest_index());
-  // The exciters' own oscillation has deep troughs too, but each is shallower than the last.
+  // The exciters' own oscillation has deep troughs too, but each is shallower than the last. One
+  // that grows takes longer to become critical, and no shed damps it.
   for (SampleIndex index = first; index <= now - fall_window_count / 2; ++index) {
     if (means.get_point(index).voltage_pu < voltage_pu + min_decline_pu) {
       return false;
     }
   }
-  return now - first >= exciter_count;
+  return now - first >= exciter_count && now - first < recovery_delay_count;
 }
 
 /// Measures what frequency needs at the newest sample.
@@ -211,7 +212,8 @@ class NeedMeasurement {
                   incident_.net.mean_mw - spare_sigmas * incident_.net.sigma_mw - max_excess_mw / 2;
     }
     // Frequency has shown more than the balance, so the swing equation sizes the rest too.
-    if (shed_.unseen_onset || (is_shedding() && shed_.mw > add_tolerance(incident_.released_mw))) {
+    if (shed_.unseen_onset || (is_shedding() && shed_.mw > add_tolerance(incident_.released_mw) &&
+                               trace_.get_sustained_deviation_hz() < schedule_.surplus_hz)) {
       const double deficit_mw = shed_.mw + estimator_.measure_imbalance_mw(swing_window_count) -
                                 sum_unseen_mw(swing_window_count) - incident_.returned_mw;
       limit_mw = std::max(limit_mw, add_tolerance((1 - remainder_error_share) * deficit_mw));

@@ -226,6 +226,18 @@ TEST(ClosedLoop, StopsAVoltageCollapseThatAnExactShedLeaves) {
   EXPECT_FALSE(verdict.is_collapsed) << format_verdict(verdict);
 }
 
+TEST(ClosedLoop, AddsNoShedForAVoltageOscillationThatGrows) {
+  const Verdict verdict = FleetRig(parse_scenario(R"(
+      seed = 9043
+      duration_s = 11.4
+      dispatch = "day"
+      event = [{at_s = 0.57, type = "generation_loss", substation = "S03", mw = 38.6}])",
+                                                  "case.toml"))
+                              .run_scenario();
+  EXPECT_THAT(verdict.violations,
+              testing::Not(testing::Contains(testing::Field(&Violation::kind, "over_shed"))));
+}
+
 TEST(ClosedLoop, ReplacesCrashedSubstationsAroundTheLoss) {
   EXPECT_THAT(run_events("{at_s = 1.5, type = 'crash', relays = 'substation:S01,S02,S03,S30'},"
                          "{at_s = 1.5, type = 'unit_trip', unit = 'G02'}",
