@@ -48,7 +48,7 @@ Eigen::VectorXd to_vector(const std::vector<float>& values) {
 BalanceRecorder::BalanceRecorder(const Grid& grid, const SystemOptions& options)
     : grid_(&grid),
       options_(options),
-      trace_(grid, options, true),
+      trace_(grid, options),
       playback_(grid, options),
       units_(grid.units.size()) {}
 
@@ -133,9 +133,7 @@ bool BalanceRecorder::add_frame(GridFrame frame, bool is_upset) {
   playback_.add_frame(trace_);
   const FleetFrame& buses = *trace_.find_frame(index);
   BalanceSample sample{index, to_vector(buses.phasors.voltages_pu), to_vector(buses.angles_rad)};
-  for (Eigen::Index bus = 0; bus < sample.voltages_pu.size(); ++bus) {
-    sample.is_missing.push_back(std::isnan(buses.raw_hz[bus]));
-  }
+  sample.is_missing = buses.is_missing;
   sample.deviations_hz = buses.phasors.deviations_hz;
   estimate_loads(frame, sample);
   for (std::size_t unit = 0; unit < frame.meters.size(); ++unit) {

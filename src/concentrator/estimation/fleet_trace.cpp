@@ -27,25 +27,16 @@ constexpr double min_curvature_hz = 0.003;
 /// The ratio of the noise of frequency to that of voltage.
 constexpr double curvature_hz_per_pu = 2;
 
-constexpr double switching_hz = 0.02;
-constexpr double switching_pu = 0.003;
-
 constexpr double max_tail_share = 0.6;
 
 /// Few trips take this much of the voltage at their own bus.
 constexpr double dip_voltage_ratio = 0.88;
 
-/// A loss that lowers the mean voltage this much within its jump goes on lowering it, by more than
-/// this share in the next sample.
-constexpr double min_dip_pu = 0.07;
-constexpr double max_dip_decline_share = 0.08;
-
 }  // namespace
 
-FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options, bool reads_faults)
+FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options)
     : grid_(&grid),
       undervoltage_pu_(options.undervoltage_pu),
-      reads_faults_(reads_faults),
       jump_count_(ShedSchedule(options).jump_count),
       has_relay_(grid.buses.size()),
       usual_voltages_pu_(grid.buses.size(), std::nanf("")),
@@ -91,42 +82,33 @@ bool FleetTrace::add_frame(BusFrame readings) {
                               readings.index - jump_index_ < ShedSchedule::incident_count);
   FleetFrame frame{std::move(readings)};
   std::vector<float> valid_hz;
-  frame.raw_hz = frame.deviations_hz;
   frame.phasors = static_cast<const BusFrame&>(frame);
   // On a small grid, a fault takes every bus under `undervoltage_pu_`.
   const auto bus_count = std::ranges::count(has_relay_, true);
   const auto is_normal = [this](float voltage_pu) { return voltage_pu >= undervoltage_pu_; };
   const bool uses_undervoltage =
-      reads_faults_ && 3 * std::ranges::count_if(frame.voltages_pu, is_normal) < bus_count;
-  for (std::size_t bus = 0; bus < frame.raw_hz.size(); ++bus) {
+      3 * std::ranges::count_if(frame.voltages_pu, is_normal) < bus_count;
+  for (std::size_t bus = 0; bus < has_relay_.size(); ++bus) {
+    frame.is_missing.push_back(std::isnan(frame.deviations_hz[bus]));
     float& usual_pu = usual_voltages_pu_[bus];
     if (is_normal(frame.voltages_pu[bus])) {
       usual_pu = std::isnan(usual_pu)
                      ? frame.voltages_pu[bus]
                      : std::lerp(usual_pu, frame.voltages_pu[bus], usual_voltage_gain);
-    } else if (!std::isnan(frame.voltages_pu[bus])) {
-      ++frame.undervoltage_count;
-      frame.deviations_hz[bus] = uses_undervoltage ? frame.raw_hz[bus] : std::nanf("");
+    } else if (!uses_undervoltage) {
+      frame.deviations_hz[bus] = std::nanf("");
     }
     frame.phasors.voltages_pu[bus] /= std::isnan(usual_pu) ? 1 : usual_pu;
     if (std::isnan(frame.deviations_hz[bus])) {
-      frame.missing_share += weights_->inertia[bus];
       frame.voltages_pu[bus] = std::nanf("");
     } else {
       valid_hz.push_back(frame.deviations_hz[bus]);
       frame.voltages_pu[bus] = frame.phasors.voltages_pu[bus];
     }
   }
-  if (std::exchange(readings_index_, frame.index) == frame.index - 1) {
-    frame.advances_hz = skipped_hz_;
-    std::ranges::transform(frame.advances_hz, frame.raw_hz, frame.advances_hz.begin(), std::plus());
-  }
   if (3 * std::ssize(valid_hz) < bus_count) {
-    const bool has_angles = 3 * (std::ssize(valid_hz) + frame.undervoltage_count) >= bus_count;
-    skipped_hz_ = has_angles ? frame.advances_hz : std::vector<float>();
     return false;
   }
-  skipped_hz_.assign(has_relay_.size(), 0);
   const auto lowest = valid_hz.begin() + (valid_hz.size() > 1 ? 1 : 0);
   std::ranges::nth_element(valid_hz, lowest);
   frame.lowest_hz = *lowest;
@@ -135,14 +117,10 @@ bool FleetTrace::add_frame(BusFrame readings) {
 
   graph_->fill_missing_values(frame.deviations_hz);
   graph_->fill_missing_values(frame.voltages_pu);
-  if (!reads_faults_) {
-    frame.phasors = static_cast<const BusFrame&>(frame);
-  }
   graph_->fill_missing_values(frame.phasors.deviations_hz);
   graph_->fill_missing_values(frame.phasors.voltages_pu);
   oscillation_.add_frame(frame, is_jump, weights_->inertia);
-  frame.angles_rad = frame.advances_hz.empty() ? frame.raw_hz : frame.advances_hz;
-  graph_->fill_missing_values(frame.angles_rad);
+  frame.angles_rad = frame.phasors.deviations_hz;
   const double mean_hz = std::inner_product(frame.angles_rad.begin(), frame.angles_rad.end(),
                                             weights_->load.begin(), 0.0);
   for (std::size_t bus = 0; bus < frame.angles_rad.size(); ++bus) {
@@ -233,18 +211,6 @@ double FleetTrace::measure_spread_hz() const {
   return spread_hz;
 }
 
-bool FleetTrace::is_undisturbed(SampleIndex first, SampleIndex last) const {
-  const TracePoint& start = means_.get_point(first);
-  for (SampleIndex index = first; index < last; ++index) {
-    const TracePoint& point = means_.get_point(index);
-    if (!(std::abs(point.deviation_hz - start.deviation_hz) < switching_hz &&
-          std::abs(point.voltage_pu - start.voltage_pu) < switching_pu)) {
-      return false;
-    }
-  }
-  return true;
-}
-
 /// It is the least, over two windows, of the largest rise in each. Governors also swing back from
 /// a high frequency.
 double FleetTrace::measure_oscillation_hz() const {
@@ -266,147 +232,9 @@ double FleetTrace::measure_oscillation_hz() const {
   return std::max(std::ranges::min(rises_hz), highest_hz / 2);
 }
 
-BusJump FleetTrace::measure_bus_jump() const {
-  BusJump jump;
-  for (std::size_t bus = 0; frames_.size() >= 3 && bus < has_relay_.size(); ++bus) {
-    const auto frames = frames_.end() - 3;
-    const float curvature_hz =
-        frames[0].raw_hz[bus] - 2 * frames[1].raw_hz[bus] + frames[2].raw_hz[bus];
-    // The voltage of a bus that falls under `undervoltage_pu_` is replaced by a higher one.
-    if (!std::isnan(curvature_hz) && frames[2].deviations_hz[bus] == frames[2].raw_hz[bus]) {
-      const float earlier_rise_pu =
-          std::max(0.0F, frames[1].voltages_pu[bus] - frames[0].voltages_pu[bus]);
-      jump.curvature_hz = std::max(jump.curvature_hz, std::abs(curvature_hz));
-      jump.rise_pu = std::max(
-          jump.rise_pu, frames[2].voltages_pu[bus] - frames[1].voltages_pu[bus] - earlier_rise_pu);
-    }
-  }
-  return jump;
-}
-
-bool FleetTrace::has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const {
-  const FleetFrame* start = find_frame(before);
-  for (SampleIndex index = before; start != nullptr && index <= last; ++index) {
-    const FleetFrame* frame = find_frame(index);
-    if (frame != nullptr && frame->voltages_pu[bus] < dip_voltage_ratio * start->voltages_pu[bus]) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool FleetTrace::is_in_dip(SampleIndex before) const {
-  const auto get_pu = [this](SampleIndex index) {
-    const TracePoint& point = means_.get_point(index);
-    return point.is_valid() ? point.voltage_pu : std::nanf("");
-  };
-  const SampleIndex now = means_.get_newest_index();
-  for (SampleIndex index = std::max(before + jump_count_, now - ShedSchedule::max_fault_count);
-       index < now; ++index) {
-    const float step_pu = get_pu(index - jump_count_) - get_pu(index);
-    if (step_pu > min_dip_pu &&
-        get_pu(index) - get_pu(index + 1) < max_dip_decline_share * step_pu &&
-        get_pu(now) < get_pu(index) + step_pu / 2) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool FleetTrace::has_fault(SampleIndex first, SampleIndex last,
-                           std::optional<std::size_t> only_bus) const {
-  const FleetFrame* end = find_frame(last);
-  for (SampleIndex index = first; index <= last; ++index) {
-    const FleetFrame* frame = find_frame(index);
-    if (end == nullptr || frame == nullptr) {
-      return true;
-    }
-    for (std::size_t bus = 0; bus < has_relay_.size(); ++bus) {
-      if (bus == only_bus.value_or(bus) &&
-          frame->voltages_pu[bus] < fault_voltage_ratio * end->voltages_pu[bus]) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-/// Returns the bus angles at each sample from `first`, against those at `before`.
-std::vector<std::vector<float>> FleetTrace::integrate_angles(SampleIndex before,
-                                                             SampleIndex first) const {
-  const SampleIndex count = means_.get_newest_index() - first + 1;
-  if (count <= 0 || count > std::ssize(frames_) || frames_.end()[-count].index != first) {
-    return {};
-  }
-  const auto begin = std::ranges::upper_bound(frames_, before, {}, &FleetFrame::index);
-  // A gap loses a bus's angle for the whole window.
-  std::vector<float> angles_rad(has_relay_.size());
-  for (auto frame = begin; frame != frames_.end(); ++frame) {
-    if (frame->advances_hz.empty()) {
-      return {};
-    }
-    for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
-      angles_rad[bus] += 0 * frame->advances_hz[bus];
-    }
-  }
-  std::vector<std::vector<float>> history;
-  for (auto frame = begin; frame != frames_.end(); ++frame) {
-    for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
-      angles_rad[bus] += rad_per_hz * frame->advances_hz[bus];
-    }
-    if (frame->index >= first) {
-      graph_->fill_missing_values(history.emplace_back(angles_rad));
-    }
-  }
-  return history;
-}
-
-std::vector<BusExports> FleetTrace::compute_export_changes(SampleIndex before,
-                                                           SampleIndex first) const {
-  const std::vector<std::vector<float>> history = integrate_angles(before, first);
-  const FleetFrame* start = find_frame(before);
-  if (start == nullptr) {
-    return {};
-  }
-  std::vector<BusExports> changes;
-  auto frame = frames_.end() - std::ssize(history);
-  for (const std::vector<float>& angles_rad : history) {
-    std::vector<float> rises_pu = (frame++)->voltages_pu;
-    std::ranges::transform(rises_pu, start->voltages_pu, rises_pu.begin(), std::minus());
-    std::vector<float> mw = graph_->compute_exports_mw(angles_rad);
-    std::vector<float> mvar = graph_->compute_exports_mw(rises_pu);
-    for (std::size_t bus = 0; bus < mw.size(); ++bus) {
-      mvar[bus] -= typical_resistance_ratio *
-                   std::exchange(mw[bus], mw[bus] + typical_resistance_ratio * mvar[bus]);
-    }
-    changes.push_back({std::move(mw), std::move(mvar), angles_rad, std::move(rises_pu)});
-  }
-  return changes;
-}
-
 double FleetTrace::estimate_export_noise_mw(std::size_t bus) const {
   return graph_->sum_susceptance(bus) * rad_per_hz * detector_.get_frequency_sigma_hz() /
          median_noise_scale;
-}
-
-bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
-  const Trace& means = trace.get_means();
-  const double lowest_hz = trace.get_lowest_deviation_hz();
-  return (lowest_hz < -1.3 * schedule.hold_fall_hz &&
-          trace.get_sustained_deviation_hz() < -0.7 * schedule.hold_fall_hz) ||
-         (lowest_hz < -0.8 * schedule.hold_fall_hz &&
-          means.get_point(means.get_newest_index()).deviation_hz < -schedule.hold_fall_hz);
-}
-
-std::vector<std::size_t> FleetTrace::list_zones(SampleIndex first) const {
-  std::vector<bool> is_missing(has_relay_.size());
-  for (auto frame = frames_.rbegin(); frame != frames_.rend() && frame->index >= first; ++frame) {
-    for (std::size_t bus = 0; bus < is_missing.size(); ++bus) {
-      is_missing[bus] =
-          is_missing[bus] || frame->advances_hz.empty() || std::isnan(frame->advances_hz[bus]);
-    }
-  }
-  return graph_->list_zones(is_missing);
 }
 
 }  // namespace zomara

@@ -13,17 +13,12 @@ namespace zomara {
 
 /// A frame with no missing value. Each voltage is relative to its bus's usual one.
 struct FleetFrame : BusFrame {
-  /// By bus, or NaN. It includes readings at low voltage, which keep the angle.
-  std::vector<float> raw_hz;
-  /// The sum of `raw_hz` since the previous frame, or empty if readings in between are missing.
-  std::vector<float> advances_hz;
+  std::vector<bool> is_missing;  ///< By bus: it has no reading, even at low voltage.
   /// What drives the machines. It includes readings at low voltage too.
   BusFrame phasors;
   std::vector<float> angles_rad;  ///< By bus, against the load's mean and from an arbitrary start.
   float lowest_hz = 0;
   float median_hz = 0;
-  float missing_share = 0;     ///< Of the inertia, at buses with no reading.
-  int undervoltage_count = 0;  ///< Of buses.
 };
 
 /// After a longer outage, the governors' response in it cannot be interpolated.
@@ -34,20 +29,6 @@ inline constexpr double fault_voltage_ratio = 0.92;
 
 /// R/X of a subtransmission line.
 inline constexpr float typical_resistance_ratio = 0.15F;
-
-/// What each bus sends into its lines, divided by the square of its voltage.
-struct BusExports {
-  std::vector<float> mw;
-  std::vector<float> mvar;
-  std::vector<float> angles_rad;  ///< The changes that cause them.
-  std::vector<float> voltages_pu;
-};
-
-/// The largest second differences at the newest frame, over the buses that have readings.
-struct BusJump {
-  float curvature_hz = 0;
-  float rise_pu = 0;  ///< The end of a fall does not count.
-};
 
 /// `items` ascend by their member `index`. Returns null if none has `index`.
 template <typename Item>
@@ -61,13 +42,13 @@ class FleetTrace {
  public:
   static constexpr std::size_t max_frame_count = count_samples(8s);
 
-  /// `grid` must outlive the object. Without `reads_faults`, no reading at low voltage is used.
-  FleetTrace(const Grid& grid, const SystemOptions& options, bool reads_faults = false);
+  /// `grid` must outlive the object.
+  FleetTrace(const Grid& grid, const SystemOptions& options);
 
   /// Call it before the first frame, and whenever either argument changes.
   void set_weights(const wire::GridModel& model, const std::vector<bool>& is_online);
 
-  /// Returns false, and keeps only the angles of the frame, if too few buses have a valid reading.
+  /// Returns false, and keeps nothing, if too few buses have a valid reading.
   bool add_frame(BusFrame frame);
 
   /// The frequency of the centre of inertia, and the voltage of the load. A jump is one that most
@@ -86,13 +67,10 @@ class FleetTrace {
   /// How far an oscillation of the last 8 s may take the mean frequency.
   double measure_oscillation_hz() const;
 
-  const OscillationFilter& get_oscillation() const { return oscillation_; }
-
   /// Whether the readings of `bus` are ignored, because they contradict the other buses.
   bool is_excluded(std::size_t bus) const { return comparison_.is_excluded(bus); }
 
   const BusGraph& get_graph() const { return *graph_; }
-  const BusWeights& get_weights() const { return *weights_; }
   const FleetFrame* find_frame(SampleIndex index) const { return find_by_index(frames_, index); }
 
   /// The oldest frame from `index`, which is at most the newest.
@@ -100,49 +78,22 @@ class FleetTrace {
     return std::ranges::lower_bound(frames_, index, {}, &FleetFrame::index)->index;
   }
 
-  /// Whether the means have moved no more than load switching moves them, from `first` to `last`.
-  bool is_undisturbed(SampleIndex first, SampleIndex last) const;
-
-  BusJump measure_bus_jump() const;
-
-  /// Whether the voltage at `bus` fell as in a fault.
-  bool has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const;
-
-  /// Whether the mean voltage has stepped down since `before` as in a fault, and has not recovered.
-  bool is_in_dip(SampleIndex before) const;
-
-  /// Whether some bus's voltage has recovered, from `first` to `last`, from a dip that makes
-  /// inverters stop.
-  bool has_fault(SampleIndex first, SampleIndex last, std::optional<std::size_t> only_bus) const;
-
-  /// For each sample from `first`, how much more each bus exports than at `before`. It is empty if
-  /// a frame is missing.
-  std::vector<BusExports> compute_export_changes(SampleIndex before, SampleIndex first) const;
-
   /// The error that one sample's noise adds to the export of `bus`.
   double estimate_export_noise_mw(std::size_t bus) const;
 
-  /// A bus that lacks a reading since `first` forms one zone with its neighbours, because only
-  /// their total export is known. Returns, by bus, one bus that stands for its zone.
-  std::vector<std::size_t> list_zones(SampleIndex first) const;
-
  private:
-  std::vector<std::vector<float>> integrate_angles(SampleIndex before, SampleIndex first) const;
   bool detect_jump(const BusFrame& frame);
 
   void add_means(const FleetFrame& frame, bool is_jump);
 
   const Grid* grid_;
   double undervoltage_pu_;
-  bool reads_faults_;
   int jump_count_;
   std::vector<bool> has_relay_;  ///< By bus.
   std::optional<BusGraph> graph_;
   std::optional<BusWeights> weights_;
   std::vector<float> usual_voltages_pu_;  ///< By bus, or NaN before its first reading.
   std::deque<FleetFrame> frames_;
-  SampleIndex readings_index_ = 0;  ///< Of the newest frame, even if it was ignored.
-  std::vector<float> skipped_hz_;   ///< As `advances_hz`, for the ignored frames.
   Trace means_;
   InterruptionFilter interruptions_;
   OscillationFilter oscillation_;
@@ -155,8 +106,5 @@ class FleetTrace {
   bool is_jump_isolated_ = false;  ///< It cannot be the clearing of a fault.
   SampleIndex jump_index_ = to_sample_index(distant_past);
 };
-
-/// Whether frequency has fallen so far that no loss may wait.
-bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule);
 
 }  // namespace zomara

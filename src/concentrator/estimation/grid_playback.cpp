@@ -70,10 +70,7 @@ double interpolate_voltage_pu(const BusFrame& previous, const BusFrame& frame, s
 }  // namespace
 
 GridPlayback::GridPlayback(const Grid& grid, const SystemOptions& options)
-    : nominal_hz_(options.nominal_hz),
-      undervoltage_pu_(options.undervoltage_pu),
-      motor_(MotorParameters(), 2 * std::numbers::pi * nominal_hz_),
-      motors_(grid.buses.size(), motor_.make_steady_state(1)) {
+    : nominal_hz_(options.nominal_hz), undervoltage_pu_(options.undervoltage_pu) {
   std::vector<double> ratings_mva(grid.buses.size());
   for (const Unit& unit : grid.units) {
     ratings_mva[to_index(unit.bus)] += unit.is_synchronous() ? unit.rating_mva : 0;
@@ -135,22 +132,6 @@ void GridPlayback::start_machines(UnitModel& model, const BusFrame& frame,
   }
 }
 
-void GridPlayback::restart_machines(const FleetTrace& trace,
-                                    const std::vector<double>& inertial_mw) {
-  const FleetFrame& frame = *trace.find_frame(points_.back().index);
-  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
-    start_machines(units_[unit], frame, inertial_mw[unit]);
-  }
-  for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
-    start_motors(frame, bus);
-  }
-  // Their windings settle in a few samples.
-  for (int count = 0; count < count_samples(100ms); ++count) {
-    advance_motors(frame, frame);
-  }
-  points_.back() = read_point(trace, frame);
-}
-
 /// Each model works in the frame of its own bus, where the voltage is real.
 void GridPlayback::advance_machines(const BusFrame& previous, const BusFrame& frame) {
   for (int step = 1; step <= steps_per_sample; ++step) {
@@ -181,32 +162,6 @@ void GridPlayback::advance_machines(const BusFrame& previous, const BusFrame& fr
   }
 }
 
-void GridPlayback::advance_motors(const FleetFrame& previous, const FleetFrame& frame) {
-  for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
-    MotorState<double>& state = motors_[bus];
-    DerivativeContext<double> context{2 * std::numbers::pi * nominal_hz_,
-                                      frame.deviations_hz[bus] / nominal_hz_};
-    motor_.update_derivatives(state, previous.voltages_pu[bus], context);
-    context.slope_gain_per_s = 1 / step_s;
-    for (int step = 1; step <= steps_per_sample; ++step) {
-      state.emf_pu.advance_time(step_s);
-      state.speed_pu.advance_time(step_s);
-      motor_.update_derivatives(state, interpolate_voltage_pu(previous, frame, bus, step), context);
-    }
-    if (!(std::abs(state.speed_pu.value - 1) < 0.5)) {
-      start_motors(frame, bus);  // They have stalled.
-    }
-  }
-}
-
-void GridPlayback::start_motors(const FleetFrame& frame, std::size_t bus) {
-  MotorState<double>& state = motors_[bus] = motor_.make_steady_state(1);
-  const double voltage_pu = frame.voltages_pu[bus];
-  state.emf_pu.value *= voltage_pu;
-  state.speed_pu.value = 1 + frame.deviations_hz[bus] / nominal_hz_ -
-                         (1 - state.speed_pu.value) / (voltage_pu * voltage_pu);
-}
-
 std::vector<UnitResponse> GridPlayback::read_units(const BusFrame& frame) const {
   std::vector<UnitResponse> responses(units_.size());
   for (std::size_t index = 0; index < units_.size(); ++index) {
@@ -235,20 +190,6 @@ std::vector<UnitResponse> GridPlayback::read_units(const BusFrame& frame) const 
   return responses;
 }
 
-PlaybackPoint GridPlayback::read_point(const FleetTrace& trace, const FleetFrame& frame) const {
-  PlaybackPoint point{frame.index, read_units(frame.phasors)};
-  for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
-    const double voltage_pu = frame.voltages_pu[bus];
-    const double power_pu =
-        voltage_pu * (motor_.get_admittance_pu() * (voltage_pu - motors_[bus].emf_pu.value)).real();
-    const double weight = trace.get_weights().load[bus];
-    point.motor_change +=
-        weight * point.motor_changes.emplace_back(power_pu / MotorParameters().load_factor - 1);
-    point.squared_voltage_change += weight * (voltage_pu - 1) * (voltage_pu - 1);
-  }
-  return point;
-}
-
 void GridPlayback::advance_governors(double deviation_hz) {
   for (UnitModel& model : units_) {
     model.setpoint_mw +=
@@ -259,19 +200,19 @@ void GridPlayback::advance_governors(double deviation_hz) {
 }
 
 /// Interpolates the missing frames, because a restart would discard the power that the rotors give
-/// for a loss. Returns the last of them.
-FleetFrame GridPlayback::advance_through_gap(const FleetFrame& previous, const FleetFrame& frame) {
-  FleetFrame last = previous;
+/// for a loss. Returns the last frame before `frame`.
+BusFrame GridPlayback::advance_through_gap(const FleetFrame& previous, const FleetFrame& frame) {
+  BusFrame last = previous.phasors;
   while (last.index + 1 < frame.index) {
-    FleetFrame next = last;
+    BusFrame next = last;
     const float share = 1.0F / static_cast<float>(frame.index - next.index++);
-    for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
-      next.deviations_hz[bus] = std::lerp(last.deviations_hz[bus], frame.deviations_hz[bus], share);
-      next.voltages_pu[bus] = std::lerp(last.voltages_pu[bus], frame.voltages_pu[bus], share);
+    for (std::size_t bus = 0; bus < next.voltages_pu.size(); ++bus) {
+      next.deviations_hz[bus] =
+          std::lerp(last.deviations_hz[bus], frame.phasors.deviations_hz[bus], share);
+      next.voltages_pu[bus] =
+          std::lerp(last.voltages_pu[bus], frame.phasors.voltages_pu[bus], share);
     }
-    next.phasors = static_cast<const BusFrame&>(next);
     advance_machines(last, next);
-    advance_motors(last, next);
     advance_governors(std::midpoint(previous.median_hz, frame.median_hz));
     last = std::move(next);
   }
@@ -284,20 +225,15 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
       points_.empty() || frame.index - points_.back().index > ShedSchedule::max_fault_count + 1
           ? nullptr
           : trace.find_frame(points_.back().index);
-  FleetFrame interpolated;
-  if (previous != nullptr && previous->index + 1 < frame.index) {
-    interpolated = advance_through_gap(*previous, frame);
-    previous = &interpolated;
-  } else if (previous == nullptr && !points_.empty()) {
+  if (previous != nullptr) {
+    advance_machines(advance_through_gap(*previous, frame), frame.phasors);
+  } else if (!points_.empty()) {
     // The machines restart, but the governors' response outlasts the gap.
     const FleetFrame* last = trace.find_frame(points_.back().index);
     const SampleIndex count = frame.index - points_.back().index;
     for (int step = 1; count <= max_outage_count && step < count; ++step) {
       advance_governors(std::lerp(last->median_hz, frame.median_hz, 1.0 * step / count));
     }
-  }
-  if (previous != nullptr) {
-    advance_machines(previous->phasors, frame.phasors);
   }
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
     UnitModel& model = units_[unit];
@@ -317,8 +253,7 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
   }
   // Governors see the rotors, which a phase jump does not move.
   advance_governors(trace.get_sustained_deviation_hz());
-  advance_motors(previous == nullptr ? frame : *previous, frame);
-  points_.push_back(read_point(trace, frame));
+  points_.push_back({frame.index, read_units(frame.phasors)});
   if (points_.size() > FleetTrace::max_frame_count) {
     points_.pop_front();
   }

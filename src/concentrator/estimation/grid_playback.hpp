@@ -4,7 +4,7 @@
 
 #include "concentrator/estimation/fleet_trace.hpp"
 #include "model/ac/governor.hpp"
-#include "model/ac/motor.hpp"
+#include "model/ac/machine.hpp"
 
 namespace zomara {
 
@@ -21,20 +21,15 @@ struct UnitResponse {
   float mvar = 0;
   float deviation_hz = 0;
   std::array<float, machine_error_count> errors_mw{};  ///< The change of `inertial_mw` by each.
-
-  float get_extra_mw() const { return governor_mw + inertial_mw; }
 };
 
 struct PlaybackPoint {
   SampleIndex index = 0;
-  std::vector<UnitResponse> units;   ///< Offline ones too, as if they were online.
-  float squared_voltage_change = 0;  ///< Its mean over the load.
-  std::vector<float> motor_changes;  ///< By bus: the relative change of a motor's power.
-  float motor_change = 0;            ///< Their mean over the load.
+  std::vector<UnitResponse> units;  ///< Offline ones too, as if they were online.
 };
 
-/// Drives a model of each unit, and of each bus's motors, with the measured voltage and frequency
-/// of its bus. That gives their power at each sample without a model of the network.
+/// Drives a model of each unit with the measured voltage and frequency
+/// of its bus. That gives its power at each sample without a model of the network.
 class GridPlayback {
  public:
   /// `grid` must outlive the object.
@@ -46,10 +41,6 @@ class GridPlayback {
 
   /// Advances to the newest frame of `trace`.
   void add_frame(const FleetTrace& trace);
-
-  /// Discards the machines' states, which a fault has made meaningless, and starts each again at
-  /// the newest frame with `inertial_mw`, by unit.
-  void restart_machines(const FleetTrace& trace, const std::vector<double>& inertial_mw);
 
   /// Runs the machines again from the first of `frames`, with the others in place of the measured
   /// phasors. They are consecutive and end with the newest. Returns false, and changes nothing, if
@@ -84,18 +75,13 @@ class GridPlayback {
   void save_checkpoint(SampleIndex index);
   void start_machines(UnitModel& model, const BusFrame& frame, double inertial_mw) const;
   void advance_machines(const BusFrame& previous, const BusFrame& frame);
-  FleetFrame advance_through_gap(const FleetFrame& previous, const FleetFrame& frame);
+  BusFrame advance_through_gap(const FleetFrame& previous, const FleetFrame& frame);
   void advance_governors(double deviation_hz);
-  void advance_motors(const FleetFrame& previous, const FleetFrame& frame);
-  void start_motors(const FleetFrame& frame, std::size_t bus);
   std::vector<UnitResponse> read_units(const BusFrame& frame) const;
-  PlaybackPoint read_point(const FleetTrace& trace, const FleetFrame& frame) const;
 
   double nominal_hz_;
   double undervoltage_pu_;
   std::vector<UnitModel> units_;
-  MotorModel<double> motor_;
-  std::vector<MotorState<double>> motors_;  ///< By bus.
   std::deque<PlaybackPoint> points_;
   std::deque<Checkpoint> checkpoints_;
 };

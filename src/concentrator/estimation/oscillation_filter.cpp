@@ -154,7 +154,6 @@ void OscillationFilter::add_frame(const BusFrame& frame, bool is_jump,
     means_hz_.pop_front();
     corrected_means_hz_.pop_front();
   }
-  uncertain_index_ = is_locked_ && !is_steady_ ? frame.index : uncertain_index_;
   if (frame.index % fit_period_count != 0) {
     return;
   }
@@ -167,12 +166,11 @@ void OscillationFilter::add_frame(const BusFrame& frame, bool is_jump,
   if (!is_held && std::ranges::any_of(window_counts, [&](int count) {
         return fit_window(count, inertia_shares);
       })) {
-    uncertain_index_ = std::exchange(is_locked_, true) ? uncertain_index_ : frame.index;
+    is_locked_ = true;
   } else if (is_locked_) {
     const double ratio = measure_residual_ratio();
     if (!is_after_jump || ratio > 1) {
       is_steady_ = false;
-      uncertain_index_ = frame.index;
     }
     is_locked_ = ratio < (is_after_jump ? max_held_residual_ratio : 1);
   }
@@ -235,8 +233,6 @@ bool OscillationFilter::fit_window(int sample_count, const std::vector<double>& 
     return false;
   }
   step_rad_ = step_rad;
-  rocof_hz_per_s_ = std::max(is_uncertain() ? rocof_hz_per_s_ : 0,
-                             amplitude_hz * step_rad / to_seconds(sample_period));
   gain_ = 1;
   // One that fades is assumed to go on fading.
   decay_share_ = change.real() < -max_residual_share

@@ -20,13 +20,6 @@ class OscillationFilter {
   /// `frame` is the result of `subtract_oscillation`, with no missing value and relative voltages.
   void add_frame(const BusFrame& frame, bool is_jump, const std::vector<double>& inertia_shares);
 
-  /// Whether it subtracts an oscillation that has not been steady for long, and may be far off.
-  bool is_uncertain() const { return index_ - uncertain_index_ < count_samples(4s); }
-  bool is_active() const { return is_locked_ || is_uncertain(); }
-
-  /// The largest amplitude of RoCoF since it was last steady.
-  double get_rocof_hz_per_s() const { return rocof_hz_per_s_; }
-
  private:
   /// The frequency or the voltage of one bus.
   struct Channel {
@@ -47,11 +40,9 @@ class OscillationFilter {
   SampleIndex index_ = 0;
   SampleIndex history_index_ = 0;
   double phase_rad_ = 0;
-  double step_rad_ = 0;  ///< For each sample.
-  double rocof_hz_per_s_ = 0;
+  double step_rad_ = 0;     ///< For each sample.
   double gain_ = 1;         ///< Of the fitted phasors.
   double decay_share_ = 0;  ///< By which `gain_` falls with each sample.
-  SampleIndex uncertain_index_ = to_sample_index(distant_past);
   bool is_locked_ = false;
   bool is_steady_ = false;
 };

@@ -71,59 +71,6 @@ void BusGraph::fill_missing_values(std::span<float> values) const {
   }
 }
 
-std::vector<float> BusGraph::compute_exports_mw(std::span<const float> angles_rad) const {
-  std::vector<float> exports_mw(angles_rad.size());
-  for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
-    for (const Neighbor& neighbor : neighbors_[bus]) {
-      exports_mw[bus] += neighbor.mw_per_rad * (angles_rad[bus] - angles_rad[neighbor.bus]);
-    }
-  }
-  return exports_mw;
-}
-
-void BusGraph::remove_reading_steps(std::span<float> exports, float max_step) const {
-  for (std::size_t bus = 0; bus < exports.size(); ++bus) {
-    float step = neighbors_[bus].empty()
-                     ? 0
-                     : std::clamp<float>(exports[bus] / sum_susceptance(bus), -max_step, max_step);
-    for (const Neighbor& neighbor : neighbors_[bus]) {
-      step = std::clamp(-exports[neighbor.bus] / neighbor.mw_per_rad, std::min(step, 0.0F),
-                        std::max(step, 0.0F));
-    }
-    for (const Neighbor& neighbor : neighbors_[bus]) {
-      exports[bus] -= step * neighbor.mw_per_rad;
-      exports[neighbor.bus] += step * neighbor.mw_per_rad;
-    }
-  }
-}
-
-void BusGraph::remove_open_lines(std::span<const float> angles_rad,
-                                 std::span<const float> voltages_pu, float min_rad,
-                                 std::span<float> exports_mw, std::span<float> exports_mvar) const {
-  constexpr float min_share = 0.7F;
-  for (std::size_t bus = 0; bus < neighbors_.size(); ++bus) {
-    for (const auto& [other, mw_per_rad] : neighbors_[bus]) {
-      const float flow_mw = mw_per_rad * (angles_rad[bus] - angles_rad[other]);
-      const float mw = std::min({exports_mw[bus], -exports_mw[other], flow_mw / min_share});
-      const float mvar = mw_per_rad * (voltages_pu[bus] - voltages_pu[other]);
-      const bool has_false_mw = flow_mw > min_rad * mw_per_rad && mw > min_share * flow_mw;
-      // A fault draws Mvar through every line of its bus, and from beyond their other ends.
-      const bool has_false_mvar =
-          mvar > 2 * min_rad * mw_per_rad &&
-          std::max(std::abs(exports_mvar[bus] - mvar), std::abs(exports_mvar[other] + mvar)) <
-              (1 - min_share) * mvar;
-      if (has_false_mw) {
-        exports_mw[bus] -= mw;
-        exports_mw[other] += mw;
-      }
-      if (has_false_mw || has_false_mvar) {
-        exports_mvar[bus] -= mvar;
-        exports_mvar[other] += mvar;
-      }
-    }
-  }
-}
-
 float BusGraph::find_lowest_neighbor(std::span<const float> values, std::size_t bus) const {
   float lowest = std::nanf("");
   for (const Neighbor& neighbor : neighbors_[bus]) {

@@ -25,20 +25,6 @@ class BusGraph {
   /// Replaces each NaN by the value that the bus would have with no source or load of its own.
   void fill_missing_values(std::span<float> values) const;
 
-  /// The MW that each bus exports into its lines at these angles.
-  std::vector<float> compute_exports_mw(std::span<const float> angles_rad) const;
-
-  /// A step of one bus's reading appears as an export that all of its neighbours import. Removes
-  /// each such pattern from `exports`, up to `max_step` in angle or voltage.
-  void remove_reading_steps(std::span<float> exports, float max_step) const;
-
-  /// A line that is open, though reported closed, appears as an export of its whole computed flow
-  /// at one end and an import at the other. Removes each that spans over `min_rad` from both
-  /// exports.
-  void remove_open_lines(std::span<const float> angles_rad, std::span<const float> voltages_pu,
-                         float min_rad, std::span<float> exports_mw,
-                         std::span<float> exports_mvar) const;
-
   /// The least of `values` among the neighbours of `bus`, or NaN if none has a value.
   float find_lowest_neighbor(std::span<const float> values, std::size_t bus) const;
 

@@ -47,12 +47,12 @@ TEST(FleetTrace, KeepsTheAnglesWhileEveryBusIsBelowTheUndervoltageSetting) {
     BusFrame frame{before + age, std::vector<float>(grid.buses.size(), 0),
                    std::vector<float>(grid.buses.size(), is_in_fault ? 0.5 : 1)};
     frame.deviations_hz[4] = is_in_fault ? -0.02 : 0;
-    EXPECT_EQ(trace.add_frame(frame), !is_in_fault);
+    EXPECT_TRUE(trace.add_frame(frame));
   }
-  const std::vector<BusExports> exports = trace.compute_export_changes(before, before + 9);
-  ASSERT_EQ(exports.size(), 2);
-  const double angle_rad = 2 * std::numbers::pi * -0.02 * to_seconds(5 * sample_period);
-  EXPECT_NEAR(exports[0].mw[4], angle_rad * trace.get_graph().sum_susceptance(4), 0.01);
+  const std::vector<float>& angles_rad = trace.find_frame(before + 10)->angles_rad;
+  EXPECT_NEAR(angles_rad[4] - angles_rad[5],
+              2 * std::numbers::pi * -0.02 * to_seconds(5 * sample_period), 1e-6);
+  EXPECT_EQ(trace.find_frame(before + 5)->phasors.voltages_pu[4], 0.5);
 }
 
 TEST(FleetTrace, IgnoresBusesThatContradictASteadyGridAtAnyVoltage) {
