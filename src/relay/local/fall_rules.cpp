@@ -104,8 +104,10 @@ LossBelief infer_belief(const RuleContext& context, SampleIndex start) {
     return {};
   }
   LossBelief belief = infer_swing_belief(context, onset, first, context.now);
-  // A shed hides a part of the loss after it, and voltage relief a part before it.
-  if (const auto shed_index = context.bus.find_shed_jump(first + emergency_count)) {
+  // A shed hides a part of the loss after it, and voltage relief a part before it. After a fault,
+  // so short a window holds mostly its swing.
+  if (const auto shed_index = context.bus.find_shed_jump(first + emergency_count);
+      shed_index && first == onset) {
     LossBelief earlier = infer_swing_belief(context, onset, first, *shed_index - 1);
     if (earlier.compute_quantile_mw(0.5) > belief.compute_quantile_mw(0.5)) {
       return earlier;
