@@ -14,7 +14,7 @@ inline constexpr std::size_t model_hash_size = 20;
 /// The value of `TableSlice.model_hash` until the leader has built models. A relay keeps its own.
 inline constexpr const char* pending_model_hash = "pending";
 inline constexpr std::size_t model_chunk_size = 1280;
-/// The largest model has 336 signatures, 24 step responses and 72 incident responses, in 600 KB.
+/// The largest model has 72 incident responses, in about 300 KB.
 inline constexpr std::size_t max_model_chunk_count = 512;
 
 /// One request is answered with at most this many chunks, which fit a default socket buffer.

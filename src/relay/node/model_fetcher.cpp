@@ -62,6 +62,7 @@ void ModelFetcher::request_chunks(const ConcentratorPair& concentrators, Outbox&
     unanswered_request_count_ = 0;
   }
   ++unanswered_request_count_;
+  answered_chunk_count_ = 0;
   outbox.push_back({concentrators[source_index_], assembler_->make_request()});
 }
 
@@ -70,6 +71,10 @@ std::optional<std::string> ModelFetcher::add_chunk(const wire::ModelChunk& chunk
     return std::nullopt;
   }
   unanswered_request_count_ = 0;
+  // The concentrator limits the rate, so a whole answer permits the next request at once.
+  if (++answered_chunk_count_ == max_chunks_per_request) {
+    next_poll_time_ = start_time_;
+  }
   std::optional<std::string> content = assembler_->add_chunk(chunk);
   if (content) {
     assembler_.reset();

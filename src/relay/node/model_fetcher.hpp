@@ -13,6 +13,7 @@ namespace zomara {
 /// concentrator if no other relay of the host is fetching it.
 class ModelFetcher {
  public:
+  /// A request whose answer is incomplete is repeated after this time.
   static constexpr Duration request_interval = 100ms;
 
   /// Relays read the cache at different phases of this period. If all verified a model at once,
@@ -51,6 +52,7 @@ class ModelFetcher {
   bool has_claimed_ = false;
   std::size_t source_index_ = 0;
   int unanswered_request_count_ = 0;
+  std::size_t answered_chunk_count_ = 0;  ///< Since the newest request.
   std::string hash_;
 };
 
