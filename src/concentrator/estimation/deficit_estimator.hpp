@@ -55,6 +55,9 @@ class DeficitEstimator {
   /// Whether it still falls as such a loss makes it.
   bool is_frequency_falling(double mw) const;
 
+  /// Whether some bus's voltage is low and slides further, with no fault.
+  bool is_voltage_collapsing() const;
+
   bool is_in_fault() const {
     return !steps_.empty() && steps_.back().kind == PowerStep::Kind::fault;
   }

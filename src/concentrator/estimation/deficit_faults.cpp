@@ -54,6 +54,9 @@ constexpr double max_recovery_dip_pu = 0.7;
 /// The history must still hold the samples before a series of faults when it ends.
 constexpr int max_fault_series_count = FleetTrace::max_frame_count * 3 / 4;
 
+/// The swing of a loss that the lines can carry rarely takes a bus under this voltage.
+constexpr double collapsing_voltage_pu = 0.85;
+
 /// A sag shows within this many samples after its jump. A later one is another step.
 constexpr int max_sag_age = 3;
 
@@ -288,6 +291,15 @@ void DeficitEstimator::merge_unresolved_steps() {
       return fit_steps();
     }
   }
+}
+
+bool DeficitEstimator::is_voltage_collapsing() const {
+  const BalanceHistory& history = recorder_.get_history();
+  const SampleIndex first = history.back().index - schedule_.jump_count;
+  Eigen::Index bus = 0;
+  return (steps_.empty() || steps_.back().last_index < first) &&
+         history.back().voltages_pu.minCoeff(&bus) < collapsing_voltage_pu &&
+         compute_phasor_changes(history, first, history.back().index)[bus].real() < -min_dip_pu / 2;
 }
 
 /// Each of the first samples after a clearing measures its edge better.

@@ -48,6 +48,10 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
                           (is_sized && estimator.is_frequency_falling(held.mw)))) {
     return true;
   }
+  // The lines cannot carry a held loss, and machines will lose synchronism before frequency falls.
+  if (is_located && is_large && has_fallen && estimator.is_voltage_collapsing()) {
+    return true;
+  }
   // A trip changes the line losses, by more than the filter expects of a line whose resistance is
   // not given.
   if (!is_large && !is_sized &&
