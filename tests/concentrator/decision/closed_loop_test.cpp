@@ -111,6 +111,7 @@ TEST(ClosedLoop, MessagesOfTheLargestFleetFitADatagram) {
   Scenario scenario = parse_scenario(
       "duration_s = 12\nrelay_count = 50000\nsystem.backup_trip = false\n"
       "event = [{at_s = 0, type = 'crash', relays = 'random:5000'},"
+      "{at_s = 0, type = 'isolate', relays = 'substation:S10,S20,S30'},"
       "{at_s = 1.05, type = 'unit_trip', unit = 'G01'}]",
       "case.toml");
   scenario.duration_s = 1.3;

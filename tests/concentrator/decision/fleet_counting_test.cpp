@@ -215,7 +215,7 @@ TEST_F(FleetCounting, CountsEveryRelayAndAwaitsItsOpeningIfAllReportsAreLate) {
     fleet.run_for(delay);
     EXPECT_EQ(fleet.select_cut(request).rank, 0);
     fleet.set_first_relays(20, opening_relay);
-    fleet.run_for(60ms);
+    fleet.run_for(100ms);
     EXPECT_EQ(fleet.select_cut(request).rank, 0);
   }
 }

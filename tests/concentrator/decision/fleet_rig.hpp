@@ -56,8 +56,8 @@ class FleetRig {
       for (const GridTime time : {now, now + 3 * sample_period / 4}) {
         Outbox outbox;
         monitor_.handle_timer(time, outbox);
-        for (const OutgoingMessage& item : outbox) {
-          if (item.destination.role == Role::concentrator) {
+        for (const wire::Message* previous = nullptr; const OutgoingMessage& item : outbox) {
+          if (std::exchange(previous, item.message.get()) != item.message.get()) {
             largest_message_size_ = std::max(largest_message_size_, item.message->ByteSizeLong());
           }
         }
@@ -72,7 +72,6 @@ class FleetRig {
   const FleetMonitor& get_monitor() const { return monitor_; }
   const RunRecord& get_record() const { return record_; }
 
-  /// Of the updates to the other concentrator, which also carry each round.
   std::size_t get_largest_message_size() const { return largest_message_size_; }
 
  private:

@@ -6,6 +6,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/core/random.hpp"
 #include "common/input/grid_files.hpp"
 #include "sim/plant/plant.hpp"
 #include "support/nameplate_model.hpp"
@@ -216,6 +217,24 @@ TEST(IncidentAccount, SizesAddedLoadWithinTheTolerance) {
     EXPECT_EQ(run.get_deficit_mw(), 0) << "bus " << bus;
     run.run_until(event_time + 600ms);
     EXPECT_NEAR(run.get_deficit_mw(), 100, 10) << "bus " << bus;
+  }
+}
+
+TEST(IncidentAccount, ReleasesAtMostTheLossAndOnlyKnownGenerationWhileAFaultIsPossible) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const std::size_t bus = random.draw_index(40);
+    const double mw = random.draw_uniform(40, 120);
+    const bool has_source = seed % 2 == 0;
+    TrackedGrid run(make_source(bus, has_source ? mw : 0));
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), mw});
+    run.run_until(event_time + 480ms);
+    const PowerStep& step = run.estimator.get_steps().at(0);
+    EXPECT_EQ(step.supply_mw + step.size.sigma_mw >= step.size.mean_mw, has_source);
+    EXPECT_EQ(run.highest_deficit_mw > 0, has_source);
+    run.run_until(event_time + 700ms);
+    EXPECT_LE(run.incident.net.mean_mw - 2.5 * run.incident.net.sigma_mw, mw);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/core/random.hpp"
+
 namespace zomara {
 namespace {
 
@@ -39,6 +41,24 @@ TEST(FitLevels, ATermThatStepsWithTheJumpWidensItUntilTheTermChangesAgain) {
   const PowerEstimate size = fit_levels(equations, jumps).sum_jumps(0, 1);
   EXPECT_NEAR(size.mean_mw, 50, 0.1);
   EXPECT_LT(size.sigma_mw, 0.5);
+}
+
+TEST(FitLevels, StandardDeviationMatchesTheErrorOfSeededNoise) {
+  constexpr int trial_count = 200;
+  Random random(1);
+  double mean_square = 0;
+  for (int trial = 0; trial < trial_count; ++trial) {
+    std::vector<BalanceEquation> equations = make_step();
+    double wander_mw = 0;
+    for (BalanceEquation& equation : equations) {
+      equation.drift_mw = 0.2;
+      wander_mw += equation.drift_mw * random.draw_normal();
+      equation.surplus_mw += wander_mw + random.draw_normal();
+    }
+    const PowerEstimate size = fit_levels(equations, jumps).sum_jumps(0, 1);
+    mean_square += std::pow((size.mean_mw - 50) / size.sigma_mw, 2) / trial_count;
+  }
+  EXPECT_NEAR(mean_square, 1, 0.3);
 }
 
 TEST(FitLevels, InvalidEquationsSizeNothing) {

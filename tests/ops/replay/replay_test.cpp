@@ -3,7 +3,6 @@
 #include "common/core/random.hpp"
 #include "common/input/grid_files.hpp"
 #include "coordinator/tables/ranking.hpp"
-#include "model/signatures/cut_off_contract.hpp"
 #include "ops/replay/relay_replay.hpp"
 #include "sim/plant/plant.hpp"
 #include "support/input_error.hpp"
@@ -59,7 +58,7 @@ Recording make_sag_recording(Random& random) {
 TEST(RelayReplay, OpensOnUnitTripOnceAConnectedFleetWouldHaveShed) {
   const double opening_s = get_replay().find_opening_time_s(record_largest_trip()).value_or(0);
   EXPECT_GT(opening_s, event_s);
-  EXPECT_LE(opening_s, event_s + to_seconds(CutOffContract::overdue_count * sample_period));
+  EXPECT_LE(opening_s, event_s + 0.4);
 }
 
 TEST(RelayReplay, OpensOnRampWithoutVoltageStepBeforeFixedStage) {

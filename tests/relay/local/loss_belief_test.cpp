@@ -1,5 +1,6 @@
 #include <deque>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "relay/local/local_decision.hpp"
@@ -25,10 +26,11 @@ class Identification : public testing::Test, protected ModelledGrid {
 
   /// Nine in ten substations find the onset within 400 ms, and a lower bound that is useful and
   /// does not over-shed. Nothing is shed.
-  void expect_bounds(const PlantEvent& event, double loss_mw, std::uint64_t seed) const {
+  void expect_bounds(const PlantEvent& event, double loss_mw, std::uint64_t seed,
+                     bool is_added_load = false) const {
     PlantSettings settings{.seed = seed, .output_mw = output_mw};
     const auto header = std::make_shared<wire::TableHeader>(*make_header(event_time));
-    if (const auto* loss = std::get_if<GenerationLoss>(&event)) {
+    if (const auto* loss = std::get_if<GenerationLoss>(&event); loss != nullptr && !is_added_load) {
       settings.source_mw.resize(grid.buses.size());
       settings.source_mw[to_index(loss->bus)] = loss_mw;
       header->set_load_mw(static_cast<float>(header->load_mw() + loss_mw));
@@ -70,6 +72,13 @@ TEST_F(Identification, BoundsEachLossOf40MwOrMoreUnderNoiseAndModelError) {
   for (const std::uint32_t bus : {3, 17, 31}) {
     expect_bounds(GenerationLoss{BusId{bus}, 80.0 - bus}, 80.0 - bus, bus);
   }
+}
+
+// It exceeds the unmetered generation, so distant buses prefer the trip of a smaller unit.
+using KnownIssueIdentification = Identification;
+
+TEST_F(KnownIssueIdentification, ManyBusesUndersizeAddedLoad) {
+  EXPECT_NONFATAL_FAILURE(expect_bounds(GenerationLoss{BusId{17}, 63}, 63, 17, true), "63 MW");
 }
 
 }  // namespace

@@ -264,8 +264,7 @@ Verdict study_trip_with_large_feeder(double peak_mw) {
   return judge_study(scenario);
 }
 
-/// The record has the battery's trip as a loss of -20 MW, and the shed takes it for a drop of load.
-TEST(KnownIssueStudy, TripAfterAChargingBatterysTripExceedsTheirSum) {
+TEST(Study, SubtractsAChargingBatterysTripFromALaterLoss) {
   const TemporaryDirectory directory;
   const Path& path = directory.get_path();
   std::filesystem::copy(Path(ZOMARA_SOURCE_DIRECTORY) / "data/zomara", path);
@@ -275,9 +274,7 @@ TEST(KnownIssueStudy, TripAfterAChargingBatterysTripExceedsTheirSum) {
                                  "event = [{at_s = 3, type = 'unit_trip', unit = 'B1'},"
                                  " {at_s = 7.5, type = 'unit_trip', unit = 'G04'}]",
                                  path / "case.toml"));
-  EXPECT_THAT(verdict.violations,
-              testing::ElementsAre(testing::Field(&Violation::kind, "over_shed")))
-      << format_verdict(verdict);
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
 }
 
 TEST(Study, OpensAFeederBeyondTheToleranceIfFrequencyNeedsIt) {
