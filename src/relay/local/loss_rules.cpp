@@ -289,22 +289,7 @@ std::optional<RuleResult> apply_loss_rules(const RuleContext& context) {
   const std::optional<LocalRule> rule = context.candidate && !context.candidate->is_sized()
                                             ? CandidateView(context).select_rule()
                                             : std::nullopt;
-  if (rule) {
-    return size_candidate(context, *rule);
-  }
-  // The first part of a trip opens with no message while the round is on its way.
-  if (has_slow_links(context.schedule) && context.candidate && !context.incident.has_acted()) {
-    const LossBelief& belief = context.candidate->belief;
-    const SampleIndex onset = context.candidate->get_onset_index();
-    const double mw = belief.compute_quantile_mw(0.05);
-    if (context.now - onset < Contract::urgent_overdue_count &&
-        belief.evidence > further_evidence && mw > context.get_standalone_mw() &&
-        belief.compute_mean(&LossExplanation::is_unit) > 0.5 &&
-        belief.compute_mean(&LossExplanation::has_fault) < 0.5) {
-      return RuleResult{LocalRule::share, Contract::promised_share * mw};
-    }
-  }
-  return std::nullopt;
+  return rule ? size_candidate(context, *rule) : std::nullopt;
 }
 
 }  // namespace zomara

@@ -44,9 +44,7 @@ void LossTracker::add_sample(const BusMonitor& bus, SampleIndex step_index) {
 bool LossTracker::update_candidate(const BusMonitor& bus,
                                    const std::function<LossPrior(SampleIndex)>& make_prior) {
   // A summary normally arrives before this, so a connected relay spends no time on a loss.
-  if (!jump_ || bus.get_now() - jump_->index < (has_slow_links(bus.get_schedule())
-                                                    ? bus.get_schedule().jump_count
-                                                    : bus.get_schedule().confirmation_count)) {
+  if (!jump_ || bus.get_now() - jump_->index < bus.get_schedule().confirmation_count) {
     return false;
   }
   if (!filter_) {

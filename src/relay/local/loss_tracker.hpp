@@ -16,11 +16,6 @@ struct LossCandidate {
   bool is_sized() const { return sized_index.has_value(); }
 };
 
-/// Whether a round takes so long that a relay may confirm a trip before the first summary.
-inline bool has_slow_links(const ShedSchedule& schedule) {
-  return schedule.round_trip_count > schedule.jump_count + 1;
-}
-
 /// Runs a `LossFilter` on each disturbance of one bus, and keeps the one that may be a loss.
 class LossTracker {
  public:
