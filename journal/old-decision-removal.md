@@ -17,7 +17,7 @@ The work had three steps, so that failures of the new decision could be fixed me
 |---|---|
 | With the setting on, no votes, signatures or step responses | One study of `largest-unit-trip` took 5.8 processor seconds in place of 8.3, with the same verdict and relief time |
 | `Protection` split into `ConnectionSupervision`, `RoundFollower` and `DisturbanceTracker`; the RoCoF baseline moved to `sim/baselines` | None: five scenarios gave the same output with either decision |
-| The deletion | The decision, estimation and facts of concentrators and relays went from 25,688 lines to 15,042. The aim of 7,000 is missed: fixes had just added 5,685 lines |
+| The deletion | The decision, estimation and facts of concentrators and relays went from 25,688 lines to 15,042. `c057425d` had 12,964. The aim of 7,000 is missed: fixes had just added 5,685 lines |
 
 ## What depended on the old decision without saying so
 
@@ -38,6 +38,19 @@ The work had three steps, so that failures of the new decision could be fixed me
 
 `naive_load_lag_s` and `naive_shared_queue` stay in the row planner and the transport. Each is one branch outside the trip path, and real processes
 need them to reproduce their failures. For the same reason `zomara-relay` links `sim/baselines`.
+
+## Known failures
+
+Of the 66 files, 28 hold with both wirings under the new decision, and are now scenarios. They keep their names, seeds and events. These became worse:
+
+| File | Before | At the switch |
+|---|---|---|
+| `severely-overloaded-relay-hosts`, full wiring | Under 48.8 Hz | A collapse |
+| `trip-after-held-loss`, full | Held | A collapse |
+| `largest-trip-in-short-bus-outage`, basic | Broken order | 48.75 Hz, and 114% shed |
+| `loss-at-power-station-is-oversized`, full | An over-shed | 135% shed, and 51.2 Hz |
+| `cut-off-relays-oversize-trip-after-load-drop`, full | Held | 112% shed |
+| `cut-off-relay-takes-shed-for-return`, basic | A relay stayed closed | 113% shed |
 
 ## Deleted tests and their replacements
 
