@@ -25,6 +25,9 @@ constexpr double max_sag_score = 25;
 /// No event begins on a baseline that is this far below the best explanation.
 constexpr double onset_margin = 30;
 
+/// Screening underrates a source by up to this score.
+constexpr double screening_margin = 4;
+
 // Each onset starts this many losses, and this many other events.
 constexpr int onset_loss_count = 24;
 constexpr int onset_other_count = 16;
@@ -159,18 +162,22 @@ class LossFilter::Implementation {
     for (SampleIndex index = next_index_ - max_onset_lag; index <= next_index_; ++index) {
       samples.emplace_back(trace, index, noise_);
     }
+    const double baseline_gain = baseline.score - get_best_swing().score;
     std::vector<std::pair<double, const EventSource*>> ranking;
     for (const auto& [source, moments, log_prior] : sources_) {
       // A fault that makes a gap is beyond the simulated ones, and a swing explains it.
-      if (!is_onset_in_gap() || is_loss(*source.hypothesis)) {
-        ranking.emplace_back(log_prior + baseline.screen_samples(samples, moments), &source);
+      if (is_onset_in_gap() && !is_loss(*source.hypothesis)) {
+        continue;
+      }
+      const double gain = baseline_gain + log_prior + baseline.screen_samples(samples, moments);
+      if (gain > beam_.get_min_gain(is_loss(*source.hypothesis)) - screening_margin) {
+        ranking.emplace_back(gain, &source);
       }
     }
-    std::erase_if(ranking, [](const auto& entry) { return !std::isfinite(entry.first); });
     std::ranges::sort(ranking, std::greater());
     int loss_count = 0;
     int other_count = 0;
-    for (const auto& [score, source] : ranking) {
+    for (const auto& [gain, source] : ranking) {
       if (is_loss(*source->hypothesis) ? ++loss_count <= onset_loss_count
                                        : ++other_count <= onset_other_count) {
         ResponseTrack& track = beam_.add_track(baseline, *source, samples.front());

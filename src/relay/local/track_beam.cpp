@@ -197,6 +197,7 @@ void TrackBeam::prune_tracks(const TrackSample& sample, double swing_score) {
     --limits.free_count;
     tracks_.push_back(std::move(track));
   }
+  min_gains_ = {others.min_score - swing_score_, losses.min_score - swing_score_};
 }
 
 LossBelief TrackBeam::compute_belief(double swing_score) const {

@@ -35,14 +35,19 @@ class TrackBeam {
   /// event.
   double get_other_gain() const { return std::max(0.0, other_gain_); }
 
+  /// The gain below which the last pruning dropped a loss, or another event.
+  double get_min_gain(bool is_loss) const { return min_gains_[is_loss ? 1 : 0]; }
+
   bool is_empty() const { return tracks_.empty() && !best_onset_index_; }
 
   /// Whether the response of the best explanation has ended.
   bool has_ended() const { return has_ended_; }
 
  private:
+  static constexpr double infinity = std::numeric_limits<double>::infinity();
+
   struct ReleasedLoss {
-    double gain = -std::numeric_limits<double>::infinity();
+    double gain = -infinity;
     LossExplanation explanation;
   };
 
@@ -53,11 +58,12 @@ class TrackBeam {
   const LossPrior& prior_;
   std::vector<std::unique_ptr<ResponseTrack>> tracks_;
   std::map<const IncidentResponse*, ReleasedLoss> released_losses_;
-  double other_gain_ = -std::numeric_limits<double>::infinity();
+  double other_gain_ = -infinity;
   double swing_score_ = 0;
   double best_score_ = 0;
   std::optional<SampleIndex> best_onset_index_;  ///< Absent if a swing or a released fault is best.
   SampleIndex gap_index_ = to_sample_index(distant_past);  ///< The newest missing sample.
+  std::array<double, 2> min_gains_{-infinity, -infinity};  ///< Of other events, and of losses.
   bool has_ended_ = false;
 };
 

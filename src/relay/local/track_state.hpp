@@ -64,7 +64,7 @@ class TrackState {
   /// Applies a linear map to the unknowns. `map_values` takes a function from an index to a
   /// reference, which is to a number or to a vector.
   template <typename Function>
-  void apply_map(const Function& map_values) {
+  [[gnu::flatten]] void apply_map(const Function& map_values) {
     map_values([this](int index) -> float& { return mean_[index]; });
     map_values([this](int index) { return covariance_.col(index); });
     for (int column = 0; column < index_count; ++column) {
