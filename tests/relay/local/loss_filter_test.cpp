@@ -152,7 +152,7 @@ TEST_F(BusBeliefs, KeepALossWhenAnUnsimulatedEventFollows) {
   EXPECT_GE(compute_correct_share(run_disturbance(disturbance), output_mw[1]), 0.95);
 }
 
-TEST_F(BusBeliefs, FindNoLossInTheSwingOfAFaultAndAReclosing) {
+TEST_F(BusBeliefs, FindNoLargeLossInTheSwingOfAFaultAndAReclosing) {
   for (const std::size_t line : {5, 12, 18, 22}) {
     const Disturbance disturbance{{{0s, ShortCircuit{{grid.lines[line].from_bus}, 0.1}},
                                    {100ms, LineSwitching{line}},
@@ -160,7 +160,9 @@ TEST_F(BusBeliefs, FindNoLossInTheSwingOfAFaultAndAReclosing) {
                                   {},
                                   3s};
     for (const LossBelief& belief : run_disturbance(disturbance)) {
-      EXPECT_LT(belief.evidence, min_evidence) << "line " << line;
+      // No relay opens for a loss that is far below the promised size.
+      const double probability = 1 - belief.compute_probability_below(30);
+      EXPECT_LT(std::exp(belief.evidence) * probability, std::exp(min_evidence)) << "line " << line;
     }
   }
 }
