@@ -52,6 +52,7 @@ class ResponseTrack {
   SampleIndex get_onset_index() const { return onset_index_; }
   EventOutcome get_outcome() const { return outcome_; }
   int get_step_count() const { return step_count_; }
+  bool has_fault() const { return baseline_.has_fault(); }
   PowerEstimate get_size() const;
 
   /// The sum of the shares of the steps.

@@ -12,7 +12,10 @@ constexpr EventStep partial_round{EventOutcome::answered, 0.6F, 0.2F, 0.05};
 constexpr EventStep later_round{EventOutcome::answered, 0.8F, 0.45F, 0.05};
 constexpr float min_remainder_share = 0.15F;
 
+// Generation that returns has stopped in a fault, which only a distant bus can miss.
 constexpr EventStep generation_return{EventOutcome::other, 1, 0.05F, 0.1};
+constexpr EventStep faultless_return{EventOutcome::other, 1, 0.05F, 0.0003};
+
 constexpr EventStep clearing{EventOutcome::answered, 1, 0.02F, 0.1};
 constexpr EventStep clearing_by_line{EventOutcome::other, 1, 0.02F, 0.1};
 
@@ -97,7 +100,8 @@ void TrackBeam::add_steps(const ResponseTrack& track, const TrackSample& sample)
   // A gap would hide the difference between the steps, so it has only the likeliest one.
   add_step(whole_round, is_first && sample.is_rising);
   if (sample.is_valid) {
-    add_step(generation_return, is_first && !track.get_source().unit);
+    add_step(track.has_fault() ? generation_return : faultless_return,
+             is_first && !track.get_source().unit);
     add_step(partial_round, is_first && sample.is_rising);
     const float remainder = std::max(1 - track.get_step_share(), min_remainder_share);
     add_step({later_round.outcome, remainder * later_round.share,
@@ -117,6 +121,10 @@ void TrackBeam::add_sample(const TrackSample& sample, bool may_begin_step) {
   for (const std::unique_ptr<ResponseTrack>& track : tracks_) {
     track->add_sample(sample);
   }
+}
+
+double TrackBeam::compute_weighted_score(const ResponseTrack& track) const {
+  return track.get_score() + compute_log_size_weight(prior_, track.get_source(), track.get_size());
 }
 
 void TrackBeam::find_best(SampleIndex now) {
@@ -144,10 +152,11 @@ void TrackBeam::release_track(const ResponseTrack& track) {
   const wire::Hypothesis& source = *track.get_source().hypothesis;
   const bool is_rare = is_loss(source) ? !track.is_lasting_loss()
                                        : source.is_short_circuit() && track.get_step_count() == 0;
-  const double gain = track.get_score() - swing_score_ +
-                      std::log(is_rare ? rare_release_probability : release_probability);
+  const double change =
+      std::log(is_rare ? rare_release_probability : release_probability) - swing_score_;
+  const double gain = track.get_score() + change;
   if (!track.is_lasting_loss()) {
-    other_gain_ = std::max(other_gain_, gain);
+    other_gain_ = std::max(other_gain_, compute_weighted_score(track) + change);
   } else if (track.get_step_count() > 0) {  // With no shed, only the trace shows that a loss lasts.
     if (ReleasedLoss& loss = released_losses_[track.get_source().response]; gain > loss.gain) {
       loss = {gain, track.describe_loss()};
@@ -163,8 +172,7 @@ void TrackBeam::prune_tracks(const TrackSample& sample, double swing_score) {
   }
   std::vector<std::pair<double, std::unique_ptr<ResponseTrack>>> entries;
   for (std::unique_ptr<ResponseTrack>& track : tracks_) {
-    const double score = track->get_score() +
-                         compute_log_size_weight(prior_, track->get_source(), track->get_size());
+    const double score = compute_weighted_score(*track);
     if (std::isfinite(score) && !is_last_sample(track->get_onset_index(), sample.index)) {
       entries.emplace_back(score, std::move(track));
     }
@@ -224,7 +232,7 @@ LossBelief TrackBeam::compute_belief(double swing_score) const {
     if (track->is_lasting_loss()) {
       add_loss(track->describe_loss(), track->get_score());
     } else {
-      other_odds += std::exp(track->get_score() - best_score_);
+      other_odds += std::exp(compute_weighted_score(*track) - best_score_);
     }
   }
   for (const auto& [response, loss] : released_losses_) {
