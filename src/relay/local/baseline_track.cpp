@@ -41,6 +41,10 @@ constexpr float min_outlier_probability = 0.01F;
 /// Local switching steps the voltage by up to 1%, so a larger unexplained step is a fault.
 constexpr float max_switching_pu = 0.012F;
 
+/// Switching does not reverse itself, so a sag of any depth is a fault from this logarithm of its
+/// likelihood ratio.
+constexpr float min_sag_score = 1.5;
+
 // The end of a sag reverses its start to within this share, and within the part of its jumps that
 // passes for noise.
 constexpr float sag_error_share = 0.01F;
@@ -208,6 +212,7 @@ bool BaselineTrack::test_sag_end() {
   if (!(log_ratio > 0)) {
     return false;
   }
+  has_fault_ |= log_ratio > min_sag_score;
   score += log_ratio + (sag_.has_gap ? 0 : std::min(log_ratio, sag_shape_gain));
   for (int channel = first_channel; channel < channel_count; ++channel) {
     const int index = TrackState::offset + channel;

@@ -52,6 +52,13 @@ TEST(BaselineTrack, TakesLocalSwitchingForNoFault) {
   EXPECT_FALSE(filter_trace(1, get_point).has_fault());
 }
 
+TEST(BaselineTrack, TakesAShallowSagForAFault) {
+  const auto get_point = [](SampleIndex index) {
+    return TracePoint{0, index < 40 || index >= 50 ? 1 : 0.992F};
+  };
+  EXPECT_TRUE(filter_trace(1, get_point).has_fault());
+}
+
 TEST(BaselineTrack, ScoresEachTraceBestWithItsOwnDrift) {
   const auto get_calm_point = [](SampleIndex) { return TracePoint{0, 1}; };
   const auto get_swing_point = [](SampleIndex index) {

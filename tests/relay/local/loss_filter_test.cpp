@@ -29,7 +29,6 @@ struct Disturbance {
 class BusBeliefs : public testing::Test {
  protected:
   void train_models(const ModelInputs& inputs) {
-    options.measured_decision = true;
     contents = build_response_models(grid, options, inputs, 2);
   }
 
