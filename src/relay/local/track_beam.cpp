@@ -12,9 +12,12 @@ constexpr EventStep partial_round{EventOutcome::answered, 0.6F, 0.2F, 0.05};
 constexpr EventStep later_round{EventOutcome::answered, 0.8F, 0.45F, 0.05};
 constexpr float min_remainder_share = 0.15F;
 
-// Generation that returns has stopped in a fault, which only a distant bus can miss.
-constexpr EventStep generation_return{EventOutcome::other, 1, 0.05F, 0.1};
-constexpr EventStep faultless_return{EventOutcome::other, 1, 0.05F, 0.0003};
+// A loss with no unit is reversed if it is generation that stopped in a fault, or a resistive
+// fault. Main protection clears most of those within `main_clearing_count`, so a later reversal
+// with no sign of a fault is rare.
+constexpr EventStep reversal{EventOutcome::other, 1, 0.05F, 0.1};
+constexpr EventStep late_reversal{EventOutcome::other, 1, 0.05F, 0.003};
+constexpr int main_clearing_count = count_samples(150ms);
 
 constexpr EventStep clearing{EventOutcome::answered, 1, 0.02F, 0.1};
 constexpr EventStep clearing_by_line{EventOutcome::other, 1, 0.02F, 0.1};
@@ -100,7 +103,8 @@ void TrackBeam::add_steps(const ResponseTrack& track, const TrackSample& sample)
   // A gap would hide the difference between the steps, so it has only the likeliest one.
   add_step(whole_round, is_first && sample.is_rising);
   if (sample.is_valid) {
-    add_step(track.has_fault() ? generation_return : faultless_return,
+    const bool is_late = sample.index - track.get_onset_index() >= main_clearing_count;
+    add_step(is_late && !track.has_fault() ? late_reversal : reversal,
              is_first && !track.get_source().unit);
     add_step(partial_round, is_first && sample.is_rising);
     const float remainder = std::max(1 - track.get_step_share(), min_remainder_share);
@@ -121,10 +125,6 @@ void TrackBeam::add_sample(const TrackSample& sample, bool may_begin_step) {
   for (const std::unique_ptr<ResponseTrack>& track : tracks_) {
     track->add_sample(sample);
   }
-}
-
-double TrackBeam::compute_weighted_score(const ResponseTrack& track) const {
-  return track.get_score() + compute_log_size_weight(prior_, track.get_source(), track.get_size());
 }
 
 void TrackBeam::find_best(SampleIndex now) {
@@ -152,11 +152,10 @@ void TrackBeam::release_track(const ResponseTrack& track) {
   const wire::Hypothesis& source = *track.get_source().hypothesis;
   const bool is_rare = is_loss(source) ? !track.is_lasting_loss()
                                        : source.is_short_circuit() && track.get_step_count() == 0;
-  const double change =
-      std::log(is_rare ? rare_release_probability : release_probability) - swing_score_;
-  const double gain = track.get_score() + change;
+  const double gain = track.get_score() - swing_score_ +
+                      std::log(is_rare ? rare_release_probability : release_probability);
   if (!track.is_lasting_loss()) {
-    other_gain_ = std::max(other_gain_, compute_weighted_score(track) + change);
+    other_gain_ = std::max(other_gain_, gain);
   } else if (track.get_step_count() > 0) {  // With no shed, only the trace shows that a loss lasts.
     if (ReleasedLoss& loss = released_losses_[track.get_source().response]; gain > loss.gain) {
       loss = {gain, track.describe_loss()};
@@ -172,7 +171,8 @@ void TrackBeam::prune_tracks(const TrackSample& sample, double swing_score) {
   }
   std::vector<std::pair<double, std::unique_ptr<ResponseTrack>>> entries;
   for (std::unique_ptr<ResponseTrack>& track : tracks_) {
-    const double score = compute_weighted_score(*track);
+    const double score = track->get_score() +
+                         compute_log_size_weight(prior_, track->get_source(), track->get_size());
     if (std::isfinite(score) && !is_last_sample(track->get_onset_index(), sample.index)) {
       entries.emplace_back(score, std::move(track));
     }
@@ -232,7 +232,7 @@ LossBelief TrackBeam::compute_belief(double swing_score) const {
     if (track->is_lasting_loss()) {
       add_loss(track->describe_loss(), track->get_score());
     } else {
-      other_odds += std::exp(compute_weighted_score(*track) - best_score_);
+      other_odds += std::exp(track->get_score() - best_score_);
     }
   }
   for (const auto& [response, loss] : released_losses_) {

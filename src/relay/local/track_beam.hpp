@@ -52,7 +52,6 @@ class TrackBeam {
   };
 
   void add_steps(const ResponseTrack& track, const TrackSample& sample);
-  double compute_weighted_score(const ResponseTrack& track) const;
   void find_best(SampleIndex now);
   void release_track(const ResponseTrack& track);
 
