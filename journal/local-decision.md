@@ -80,21 +80,79 @@ The score is the mean logarithm of the probability that one bus gives to within 
 
 ## Failures and wrong guesses
 
-- **Opening the first part with no message was not built.** After five samples the median evidence for a trip is 2.9 and a tenth are under 0.4, because a
+- **Opening the first part with no message was not built at first** ([it was later](#opening-before-a-slow-round)). After five samples the median evidence for a trip is 2.9 and a tenth are under 0.4, because a
   resistive fault has not cleared yet and looks the same. Earlier prototypes gained 36 ms against signatures that knew no such fault. A round with a 100 ms round trip
-  arrives two samples later. Partial sheds at different times would also spoil every other relay's fit. No on-and-off sweep was run.
+  arrives two samples later. Partial sheds at different times would also spoil every other relay's fit.
 - **Deciding at 280 ms** gave a median relief of 350 ms, but a weak area's trip is a fault that has not cleared, until it outlasts one.
 - **Onsets inside a fault's jump,** started with free baselines, changed nothing (33 and 32 broken). A swing explains a ramp as well as a loss does.
 - **A lower evidence for remembering a candidate** changed nothing.
 - **Shares for a further loss** took other relays' top-ups for a loss and its shed, and were removed.
 - The first version with the setting on armed no relay: the model had passed the limit of 256 chunks.
 
+## Making it the only decision
+
+Basic wiring had never been measured, and six scenario files failed with full wiring. The traces showed one main cause: relays reached different positions, and
+adding the same top-up to each does not bring them together. Most changes below make relays act on the same size at the same time.
+
+A second throw-away harness ran any profile with the plant, one decision for each bus, the fixed stages and the real verdict. It took 0.2 s a run, on up to four
+plants for each seed. A quarter of the runs had no crashed relay. Its seeds were 1 to 600, and all of them guided the work. The filter was rewritten
+in the same hours, so rows that are far apart do not isolate one change. A count of 10 varies by about 3.
+
+| Broken, basic / full wiring | `blackout`, of 480 | Two losses, of 94 | Loss in a sag, of 108 |
+|---|---|---|---|
+| Start | 11 / 12 | 17 / 11 | 17 / 12 |
+| A late shed is no fleet's; a known outage is remembered | 13 / 11 | 16 / 10 | 17 / 13 |
+| The swing belief | | 16 / 13 | 13 / 9 (20 / 13 with it off) |
+| *Whole* after a small shed, and earlier for a large trip | | | 12 / 7 |
+| The new filter, and evidence of 6 | 9 / 10 | 12 / 10 | 11 / 3 |
+| A limit on *whole*, the checks' errors, skipped checks | 9 / 9 | 12 / 13 | 7 / 4 |
+| Swing belief from the jump, margin for recovery | 11 / 8 | 8 / 7 | 9 / 2 |
+
+The last row's `blackout` has retrained models, and the harness also required local action within 60%, which four of the eight missed with a right amount.
+
+### What each mechanism does alone
+
+- **The swing belief.** With no shed, 1.2 times inertia times the fall, plus 0.75 of the load times the dip of one bus, gave 0.76 to 1.20 of a trip in 90% of
+  buses at 0.6 s. Inertia alone gave 0.40 to 0.87. Units are 10 to 50% apart, so most buses then name the same one. G04 after G03 held in 2 of 8 plants before, and
+  in 6 of 8 with it. With the window from the jump, it held in 22 of 24.
+- **A late shed is no fleet's.** It mended a trip at which half of the buses took a share of the others' shed, 86 to 101%. The totals did not move, because
+  the same weak areas fail by size.
+- **Voltage collapse.** 14 of 16 plants hold, at 0.56 s or from 1 s. From 1.44 s it is 13. At 0.56 s a sag of 0.88 s opened before the fleet.
+- **The error of a check.** The first has 4% in a calm trace and 9% in the largest twentieth of swings. Later ones have 3% for a trip and 3.5% otherwise.
+  The filter's surplus explains 85% of a trip's error, and only 37% with no unit, so that one is shrunk to its mean.
+- **A tenth that has not opened** as a second hypothesis lowered the smoothed count from 10.5 to 9.0 with backup trip. It raised it from 11.0 to 12.5 with none, where it is off.
+- **Skipping a check that holds a shed** ended the double replacement in `top-up-coincides-with-replacement`, 127% before.
+- **The swing's margin in recovery** mended `blackout` seed 19, where one area swung by 0.13 Hz after 10 s. Pairs of losses went from 16 to 15.
+- **The load of an overvoltage.** A weak grid reached 1.23 pu after an exact shed. Relays took that load for G01's trip, and the grid collapsed at 52 Hz. It now sheds 115%.
+- **A change of the relay's own load** was trusted for all cheaper ranks, which shed 112%. With an error as large as half of the change, it is 103%.
+
+### Failures and wrong guesses
+
+- *Whole* with no matching fall, given evidence of 9, changed no count.
+- The swing belief at a fixed 0.42 s or 1 s after a jump, once the network was known to be down, gained nothing: 34 against 31 broken pairs, and 5 against 8 of 12 plants held. Relief hides too much that early.
+- Any fall of voltage at a jump as the sign of a further loss over-shed. Swings trigger the jump detector, so it now needs a kink.
+- Exciters can raise the voltage by 3% in 60 ms. That passed for a clearing, and moved the window onto the steepest part of the swing: 121% for G04.
+- Replacing the filter's size where the swing belief disagreed traded over-sheds for under-sheds.
+- A dead band of 6% for the first top-up changed nothing but the relief, whose p90 went from 2.2 to 4.2 s with basic wiring.
+- Splitting the file did not lower the constants. The rules have 55, against 38 before.
+
+### Opening before a slow round
+
+Commit f6c9e852 has it, and the next removes it. Before its first summary, a relay opened within 60% of a trip whose evidence passed a limit. A round with a 100 ms round trip
+arrives at the seventh sample. The first four columns are 30 `relief_latency` studies from seed 770,000. The others are from the harness.
+
+| Limit | MW opened locally | Mean relief | Mean nadir | Broken | Buses that pass it by then | Faults that open, of 284 | `blackout` broken, of 240 |
+|---|---|---|---|---|---|---|---|
+| Off | 0% | 209.9 ms | 49.627 Hz | 0 | | | 4 |
+| 9 | 14.5% | 209.4 ms | 49.631 Hz | 0 | 34% | 3 | 16 |
+| 6 | 29.2% | 208.7 ms | 49.638 Hz | 0 | 66% | 7 | not run |
+
+Relief counts 90% of the loss, so a first part cannot shorten it. A resistive fault looks the same until it clears. With no network, other relays take the first part for a
+fleet, and the median relief rose from 471 to 651 ms. No setting keeps it, because no delay was found at which it gains.
+
 ## What should be tried next
 
-1. Split a weak area's unit into two sources by its first factor. Its response is skewed, and distant buses take 50 MW for 24.
-2. A source for each bus when the unmetered generation is large, and the slow layer's own line losses for it. Most over-sheds are such losses.
-3. Neighbours' table positions. A feeder of higher rank that has opened bounds the fleet's reach from below, which no trace in a fault does.
-4. Sources for a measurement sag, and for a trip at a fault's clearing. Both now reach only the fall and emergency rules.
-5. A start of the filter on a slope, for stiff buses that see no jump.
-6. The fleet's hold for a fault that a distant bus cannot see: one in nine of those buses opens before it.
-7. `LocalDecision` has 640 lines and the library 77 constants, against an aim of 30. The filter's cost was never measured on real processes.
+1. Neighbours' table positions. A feeder of higher rank that has opened bounds the others' position from below, which no trace in a fault does.
+2. Responses for the trip of a whole station, and after the largest unit's trip.
+3. A bound on the shed of an island, from its own first step's effect on the RoCoF.
+4. A remainder that counts the load which a lasting undervoltage hides. Only the buses of that area see it.
