@@ -4,6 +4,7 @@
 
 #include "common/core/error.hpp"
 #include "common/synchrophasor/framing.hpp"
+#include "devices/goose/subscription.hpp"
 
 namespace zomara {
 namespace {
@@ -88,6 +89,10 @@ void check_publication(const ControlBlock& block) {
   if (block.min_time_ms == 0 || block.min_time_ms > std::min(max_min_time_ms, block.max_time_ms)) {
     throw InputError("MinTime of {} must be 1 to {} ms and at most MaxTime, got {}",
                      block.reference, max_min_time_ms, block.min_time_ms);
+  }
+  if (block.max_time_ms * 1ms > Subscription::max_time_allowed_to_live / 2) {
+    throw InputError("MaxTime of {} must be at most {} ms, got {}", block.reference,
+                     Subscription::max_time_allowed_to_live / 2ms, block.max_time_ms);
   }
   GooseMessage message =
       Publisher(block, std::make_shared<PublisherState>()).take_message({}).value();

@@ -4,7 +4,6 @@
 #include <charconv>
 
 #include "common/core/error.hpp"
-#include "devices/goose/subscription.hpp"
 
 namespace zomara {
 namespace {
@@ -12,6 +11,25 @@ namespace {
 std::string make_address_key(pugi::xml_attribute ied, pugi::xml_attribute device,
                              pugi::xml_attribute control) {
   return fmt::format("{} {} {}", ied.value(), device.value(), control.value());
+}
+
+std::string make_address_key(pugi::xml_node server, pugi::xml_node control) {
+  return make_address_key(server.parent().parent().attribute("name"),
+                          control.parent().parent().attribute("inst"), control.attribute("name"));
+}
+
+/// pugixml knows no namespaces, and a tool may give that of SCL a prefix, which the root then has.
+void remove_namespace_prefix(pugi::xml_node root) {
+  const std::string_view root_name = root.name();
+  const std::string prefix(root_name.substr(0, root_name.find(':') + 1));
+  if (prefix.empty()) {
+    return;
+  }
+  for (const pugi::xpath_node& item : root.select_nodes("descendant-or-self::*")) {
+    if (const std::string name = item.node().name(); name.starts_with(prefix)) {
+      item.node().set_name(name.substr(prefix.size()).c_str());
+    }
+  }
 }
 
 /// Removes the attributes and the inner objects from `reference`.
@@ -62,12 +80,16 @@ GooseAddress read_address(pugi::xml_node element) {
   return address;
 }
 
-/// The schema fixes the unit at milliseconds, and allows a fraction.
+/// The schema fixes the unit at milliseconds, and allows a sign and a fraction.
 std::uint32_t read_time_ms(pugi::xml_node element, std::uint32_t default_ms) {
-  const std::string_view text = element.text().get();
-  return text.empty() ? default_ms
-                      : parse_number(element, element.name(), text.substr(0, text.find('.')), 10,
-                                     Subscription::max_time_allowed_to_live / 2ms);
+  std::string_view text = element.text().get();
+  if (text.empty()) {
+    return default_ms;
+  }
+  text.remove_prefix(text.starts_with('+') ? 1 : 0);
+  return text.starts_with('.') ? 0
+                               : parse_number(element, element.name(),
+                                              text.substr(0, text.find('.')), 10, UINT32_MAX);
 }
 
 }  // namespace
@@ -79,6 +101,7 @@ ScdFile::ScdFile(std::string text, std::string file_name)
   if (!result) {
     throw_error(result.offset, result.description());
   }
+  remove_namespace_prefix(document_.document_element());
   const pugi::xml_node root = document_.child("SCL");
   if (!root) {
     throw_error(document_.document_element().offset_debug(), "the root element must be SCL");
@@ -91,7 +114,7 @@ ScdFile::ScdFile(std::string text, std::string file_name)
     }
   }
   for (const pugi::xpath_node& item :
-       root.select_nodes("Communication/SubNetwork/ConnectedAP/GSE")) {
+       root.select_nodes("Communication/SubNetwork/ConnectedAP/GSE[Address/P]")) {
     addresses_.emplace(
         make_address_key(item.parent().attribute("iedName"), item.node().attribute("ldInst"),
                          item.node().attribute("cbName")),
@@ -126,8 +149,15 @@ std::vector<const ControlBlock*> ScdFile::list_control_blocks(const std::string&
     }
   }
   std::vector<const ControlBlock*> blocks;
-  for (auto [entry, end] = controls->second.equal_range(get_object_reference(reference));
-       entry != end; ++entry) {
+  const auto [first, last] = controls->second.equal_range(get_object_reference(reference));
+  const auto has_address = [&](const auto& entry) {
+    return addresses_.contains(make_address_key(server, entry.second));
+  };
+  const bool skips_spares = std::any_of(first, last, has_address);
+  for (auto entry = first; entry != last; ++entry) {
+    if (skips_spares && !has_address(*entry)) {
+      continue;
+    }
     if (!blocks_.contains(entry->second)) {
       blocks_.emplace(entry->second, read_control_block(server, entry->second));
     }
@@ -151,13 +181,20 @@ ControlBlock ScdFile::read_control_block(pugi::xml_node server, pugi::xml_node c
                      .attributes = expander_.list_attributes(server, data_set)};
   block.entry_count =
       std::distance(data_set.children("FCDA").begin(), data_set.children("FCDA").end());
-  const auto address =
-      addresses_.find(make_address_key(server.parent().parent().attribute("name"),
-                                       device.attribute("inst"), control.attribute("name")));
-  if (address == addresses_.end()) {
-    throw SclError(control, block.reference + " has no GSE element in the Communication section");
+  const auto [address, last] = addresses_.equal_range(make_address_key(server, control));
+  if (address == last) {
+    throw SclError(control, block.reference +
+                                " has no GSE element with an Address in the Communication section");
   }
   block.address = read_address(address->second);
+  for (auto other = std::next(address); other != last; ++other) {
+    if (read_address(other->second) != block.address) {
+      throw SclError(
+          other->second,
+          block.reference +
+              " has two different addresses; keep the GSE element of the gateway's network");
+    }
+  }
   block.min_time_ms = read_time_ms(address->second.child("MinTime"), block.min_time_ms);
   block.max_time_ms = read_time_ms(address->second.child("MaxTime"), block.max_time_ms);
   return block;

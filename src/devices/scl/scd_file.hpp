@@ -13,7 +13,8 @@ class ScdFile {
   ScdFile(std::string text, std::string file_name);
 
   /// Returns the control blocks whose data sets have a part of the data object of `reference`,
-  /// which is "DEVICE/NODE.OBJECT" and any attributes. They live as long as this object.
+  /// which is "DEVICE/NODE.OBJECT" and any attributes. They live as long as this object. A block
+  /// with no address is a spare, which is an error only if there is no other.
   std::vector<const ControlBlock*> list_control_blocks(const std::string& reference);
 
   /// Returns the manufacturer of the IED of `reference`.
@@ -31,10 +32,10 @@ class ScdFile {
   std::string file_name_;
   pugi::xml_document document_;
   DataSetExpander expander_{{}};
-  std::unordered_map<std::string, pugi::xml_node> servers_;    ///< By logical device.
-  std::unordered_map<std::string, pugi::xml_node> addresses_;  ///< GSE elements.
-  std::map<pugi::xml_node, ControlIndex> controls_;            ///< By server.
-  std::map<pugi::xml_node, ControlBlock> blocks_;              ///< By GSEControl element.
+  std::unordered_map<std::string, pugi::xml_node> servers_;  ///< By logical device.
+  std::multimap<std::string, pugi::xml_node> addresses_;     ///< GSE elements with an Address.
+  std::map<pugi::xml_node, ControlIndex> controls_;          ///< By server.
+  std::map<pugi::xml_node, ControlBlock> blocks_;            ///< By GSEControl element.
 };
 
 }  // namespace zomara

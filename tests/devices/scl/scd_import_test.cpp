@@ -1,5 +1,7 @@
 #include "devices/scl/scd_import.hpp"
 
+#include <regex>
+
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "devices/goose/publisher.hpp"
@@ -79,6 +81,41 @@ TEST_F(ScdImportTest, AcceptsOtherEncodingsAndLayouts) {
   }
   scd = utf16_text;
   EXPECT_EQ(format_goose_configuration(import_points()), expected);
+}
+
+TEST_F(ScdImportTest, AcceptsANamespacePrefix) {
+  const std::string expected = format_goose_configuration(import_points());
+  scd = std::regex_replace(scd, std::regex("<(/?)([A-Z])"), "<$1scl:$2");
+  replace_text(scd, "xmlns=", "xmlns:scl=");
+  EXPECT_EQ(format_goose_configuration(import_points()), expected);
+  expect_errors(scd, {{">1001<", ">10G1<", "harbour.scd line 8: APPID must be"}});
+}
+
+TEST_F(ScdImportTest, SkipsASpareControlBlockWithNoAddress) {
+  const std::string expected = format_goose_configuration(import_points());
+  replace_text(scd, "<GSEControl ", "<GSEControl name='Spare' datSet='Positions'/><GSEControl ");
+  EXPECT_EQ(format_goose_configuration(import_points()), expected);
+  replace_text(scd, "<GSE ", "<GSE ldInst='CTRL' cbName='Spare'/><GSE ");
+  EXPECT_EQ(format_goose_configuration(import_points()), expected);
+}
+
+TEST_F(ScdImportTest, TwoSubnetworksMustGiveAControlBlockOneAddress) {
+  const std::string expected = format_goose_configuration(import_points());
+  const std::size_t start = scd.find("<SubNetwork");
+  scd.insert(start, scd.substr(start, scd.find("</Communication>") - start));
+  EXPECT_EQ(format_goose_configuration(import_points()), expected);
+  expect_errors(scd, {{">00A<", ">00B<", "BAY1CTRL/LLN0$GO$Status has two different addresses"}});
+}
+
+TEST_F(ScdImportTest, AcceptsAnyDecimalForATime) {
+  const std::string expected = format_goose_configuration(import_points());
+  replace_text(scd, ">2<", ">+2.0<");
+  EXPECT_EQ(format_goose_configuration(import_points()), expected);
+  // A subscriber uses neither time.
+  replace_text(scd, "</GSE>", "<MinTime>.5</MinTime><MaxTime>65535</MaxTime></GSE>");
+  EXPECT_NO_THROW(import_points());
+  expect_errors(scd, {{">1000<", ">65535<", "MaxTime of SHEDUFLS/LLN0$GO$Shed1 must be at most"},
+                      {">+2.0<", ">fast<", "MinTime must be"}});
 }
 
 TEST_F(ScdImportTest, ExpandsArraysAndUsesADevicesOwnName) {
