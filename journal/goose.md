@@ -38,6 +38,17 @@ its relays would be blocked for that long. So the standby subscribes too. `stNum
 continues the numbers, or has a later `t`. A device that restarts with an unset clock has neither, so two consecutive frames after an expiry are
 accepted too. Each network keeps its own position, which tells a slower network from a replay.
 
+A review found three orders of frames that these rules got wrong. Each turned a closed breaker into an open one, or the reverse.
+
+| Frames | Why they were accepted | Now |
+|---|---|---|
+| A recording, after its device has failed | Two consecutive frames looked like a restart | The last 1,024 states are kept, by `stNum`, `t` and highest `sqNum` |
+| A frame from before a restart | It had the next `stNum`, or a later `t` than an unset clock | The same |
+| The slower network's frame, after a backward step of the clock | It had the later `t` | A frame that continues its own network, with a lower `stNum`, is never newer |
+
+Rejecting every earlier `t` needs no history, but one frame dated in the future would then lock a device out. A state is not kept if its `t` is flagged or over a year
+old, because a device with no clock can repeat both numbers at each start. A recording of states that the gateway never saw still passes for a restart.
+
 A flagged frame from the publisher's own address ends its values at once, because a device in test mode goes on changing state. One from
 another address changes nothing, so a test set disarms no feeder.
 
@@ -81,6 +92,16 @@ libFuzzer with ASan and UBSan ran 3 minutes on each target, 0.35 million frame s
 - **A device fault was taken for a dead bus.** The suite resets the plant 1 s after a trip. For 10 s that unit counted as tripped while its meter read 20 MW, and when the meter and the
   bus's relays lost their inputs together, the concentrators split the bus off as an island. The next trip was shed 0.5 s late, by 135 to 310%.
   Without the reset, or with the fault 10 s later, it was exact. The split detector was corrected, and the test keeps that sequence.
+
+## Bugs that the review found
+
+- **SCD files:** a namespace prefix, a spare control block with no address, and a subscribed block's `MaxTime` of 65535 each stopped the import. Of two different addresses, the first was taken silently.
+- **An interface that returned with its old index** never carried a frame again. The socket's own binding is now compared, not a stored index.
+- **A unit's status kept one earlier value.** Two changes within the PMU's delay therefore dated the first one early.
+- **A block with both feeders and units,** as in the commissioning example, counted each rejected frame twice. A rejection that disarmed a feeder was logged twice a second.
+- **GOOSE warnings hid a PMU's fault.** They now sort after it. An alarm of their own would be clearer, but adds a point to every SCADA system's list.
+
+Hosts with both Modbus and GOOSE breakers needed no change: 20.4 MW for a loss of 20.0 MW in both runs, with a gateway failover on each host.
 
 ## C37.118 transports
 

@@ -101,7 +101,11 @@ void GooseStation::add_report(GridTime now, CoordinatorLink& link) const {
   };
   for (const GooseLink* source : {&breaker_link_, &status_link_}) {
     std::ranges::copy(source->list_warnings(now), std::back_inserter(warnings));
-    const RejectionCounts counts = source->get_rejection_counts();
+  }
+  // Both links receive a block that has positions of feeders, and of units or lines.
+  for (const RejectionCounts& counts :
+       {breaker_link_.get_rejection_counts(),
+        status_link_.get_rejection_counts(configuration_.breaker_subscriptions)}) {
     for (std::size_t cause = 0; cause < counts.size(); ++cause) {
       (*report.mutable_rejection_counts())[std::string(rejection_cause_names.at(cause))] +=
           counts.at(cause);
@@ -119,7 +123,8 @@ void GooseStation::add_report(GridTime now, CoordinatorLink& link) const {
   link.add_message(message);
   warnings.resize(std::min(warnings.size(), max_warning_count));
   for (const std::string& warning : std::set(warnings.begin(), warnings.end())) {
-    link.add_fault(wire::DEVICE_STREAM, {"GOOSE " + warning});
+    // An alarm shows the alphabetically first descriptions, and a PMU's "Stream" is more urgent.
+    link.add_fault(wire::DEVICE_STREAM, {"Subscription to GOOSE " + warning});
   }
 }
 

@@ -37,6 +37,14 @@ Value read_control_data(const cmsghdr* header) {
   return value;
 }
 
+sockaddr_ll get_bound_address(const FileDescriptor& socket) {
+  sockaddr_ll address{};
+  socklen_t size = sizeof address;
+  check_result(::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) == 0,
+               "getsockname");
+  return address;
+}
+
 /// The kernel has removed the VLAN tag before the filter runs.
 std::vector<sock_filter> make_filter(const std::set<std::uint16_t>& app_ids) {
   // A longer program can exceed the default of net.core.optmem_max.
@@ -75,18 +83,16 @@ void EthernetSocket::open_socket() {
 
 void EthernetSocket::bind_socket(unsigned interface_index) {
   // A socket for one EtherType is not told a frame's VLAN.
-  sockaddr_ll address{.sll_family = AF_PACKET,
-                      .sll_protocol = htons(ETH_P_ALL),
-                      .sll_ifindex = static_cast<int>(interface_index)};
-  auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
-  socklen_t size = sizeof address;
-  check_result(::bind(socket_.get(), generic_address, size) == 0, "bind");
-  check_result(::getsockname(socket_.get(), generic_address, &size) == 0, "getsockname");
-  std::copy_n(address.sll_addr, source_.size(), source_.begin());
+  const sockaddr_ll address{.sll_family = AF_PACKET,
+                            .sll_protocol = htons(ETH_P_ALL),
+                            .sll_ifindex = static_cast<int>(interface_index)};
   // An adapter otherwise drops the VLANs for which the host has no interface.
   set_option(socket_, SOL_PACKET, PACKET_ADD_MEMBERSHIP,
              packet_mreq{.mr_ifindex = address.sll_ifindex, .mr_type = PACKET_MR_PROMISC});
-  interface_index_ = interface_index;
+  check_result(
+      ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0,
+      "bind");
+  std::copy_n(get_bound_address(socket_).sll_addr, source_.size(), source_.begin());
 }
 
 std::string EthernetSocket::maintain_binding() {
@@ -96,7 +102,8 @@ std::string EthernetSocket::maintain_binding() {
     if (!socket_.is_valid()) {
       open_socket();
     }
-    if (interface_index != interface_index_) {
+    // The kernel unbinds the socket from a removed interface, which can return with its old index.
+    if (static_cast<int>(interface_index) != get_bound_address(socket_).sll_ifindex) {
       bind_socket(interface_index);
     }
     return {};

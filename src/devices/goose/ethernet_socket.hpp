@@ -33,7 +33,6 @@ class EthernetSocket {
   std::string interface_;
   std::set<std::uint16_t> app_ids_;
   FileDescriptor socket_;
-  unsigned interface_index_ = 0;
   MacAddress source_{};
 };
 

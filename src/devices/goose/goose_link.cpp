@@ -93,9 +93,10 @@ std::vector<std::string> GooseLink::list_warnings(GridTime now) const {
   return warnings;
 }
 
-RejectionCounts GooseLink::get_rejection_counts() const {
+RejectionCounts GooseLink::get_rejection_counts(
+    std::span<const ControlBlock> excluded_blocks) const {
   const std::scoped_lock lock(mutex_);
-  return subscriber_.get_rejection_counts();
+  return subscriber_.get_rejection_counts(excluded_blocks);
 }
 
 }  // namespace zomara

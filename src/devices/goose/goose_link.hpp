@@ -27,7 +27,7 @@ class GooseLink {
 
   InputReading read_input(const GooseInput& input, GridTime now) const;
   std::vector<std::string> list_warnings(GridTime now) const;
-  RejectionCounts get_rejection_counts() const;
+  RejectionCounts get_rejection_counts(std::span<const ControlBlock> excluded_blocks = {}) const;
 
  private:
   void maintain_bindings();

@@ -1,6 +1,7 @@
 #include "devices/goose/status_monitor.hpp"
 
-#include <utility>
+#include <algorithm>
+#include <iterator>
 
 #include "devices/points/device_fault.hpp"
 
@@ -17,15 +18,21 @@ void StatusMonitor::add_reading(GridTime time, const InputReading& reading) {
     // While the breaker travels, its 52a contact is open, and that alone is the status from a PMU.
     status = UnitStatus::offline;
   }
-  if (status != status_) {
-    previous_status_ = std::exchange(status_, status);
-    change_time_ = time;
+  if (const auto [change_time, last_status] = *statuses_.rbegin(); status != last_status) {
+    statuses_[std::max(time, change_time)] = status;
   }
+  // No sample arrives this late.
+  statuses_.erase(statuses_.begin(), find_status(time - device_timeout));
 }
 
 /// As for a resampled stream, a sample has the position of up to one period after it.
 UnitStatus StatusMonitor::get_status(GridTime sample_time) const {
-  return sample_time + sample_period >= change_time_ ? status_ : previous_status_;
+  return find_status(sample_time + sample_period)->second;
+}
+
+StatusMonitor::Statuses::const_iterator StatusMonitor::find_status(GridTime time) const {
+  const auto next = statuses_.upper_bound(time);
+  return next == statuses_.begin() ? next : std::prev(next);
 }
 
 std::optional<std::string> StatusMonitor::find_fault(GridTime now) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "common/core/unit_sample.hpp"
 #include "devices/goose/subscriber.hpp"
 
@@ -19,9 +21,12 @@ class StatusMonitor {
   std::optional<std::string> find_fault(GridTime now) const;
 
  private:
-  UnitStatus status_ = UnitStatus::unknown;
-  UnitStatus previous_status_ = UnitStatus::unknown;
-  GridTime change_time_;
+  /// By the time from which each holds. The first also holds before its time.
+  using Statuses = std::map<GridTime, UnitStatus>;
+
+  Statuses::const_iterator find_status(GridTime time) const;
+
+  Statuses statuses_ = {{GridTime(), UnitStatus::unknown}};
   GridTime valid_time_;
   bool was_last_open_ = false;
   std::string error_;

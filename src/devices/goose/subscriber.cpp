@@ -1,6 +1,7 @@
 #include "devices/goose/subscriber.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/core/error.hpp"
 
@@ -96,6 +97,10 @@ std::optional<Subscriber::Change> Subscriber::handle_frame(const ReceivedFrame& 
                                          return entries_[item].subscription.get_block().reference;
                                        });
   if (index == indexes->second.end()) {
+    for (const std::size_t item : indexes->second) {
+      entries_[item].other_reference = received.message.control_block;
+      entries_[item].other_reference_time = frame.time;
+    }
     return std::nullopt;
   }
   const Subscription::Result result = entries_[*index].subscription.handle_message(received);
@@ -106,20 +111,37 @@ std::optional<Subscriber::Change> Subscriber::handle_frame(const ReceivedFrame& 
 }
 
 void Subscriber::record_rejection(Entry& entry, GridTime time, const Rejection& rejection) {
-  ++rejection_counts_.at(to_index(rejection.cause));
+  ++entry.rejection_counts.at(to_index(rejection.cause));
   entry.rejection =
       fmt::format("{}: rejected a {} frame: {}", entry.subscription.get_block().reference,
                   rejection_cause_names.at(to_index(rejection.cause)), rejection.detail);
   entry.rejection_time = time;
 }
 
+RejectionCounts Subscriber::get_rejection_counts(
+    std::span<const ControlBlock> excluded_blocks) const {
+  RejectionCounts counts{};
+  for (const Entry& entry : entries_) {
+    if (!entry.rejection.empty() &&
+        std::ranges::find(excluded_blocks, entry.subscription.get_block().reference,
+                          &ControlBlock::reference) == excluded_blocks.end()) {
+      std::ranges::transform(counts, entry.rejection_counts, counts.begin(), std::plus());
+    }
+  }
+  return counts;
+}
+
 InputReading Subscriber::read_input(const GooseInput& input, GridTime now) const {
   const Entry& entry = entries_.at(input.value.block);
   const ControlBlock& block = entry.subscription.get_block();
   if (!entry.subscription.is_valid(now)) {
-    return {.error = now - entry.rejection_time <= warning_duration
-                         ? entry.rejection
-                         : block.reference + ": no frame within timeAllowedToLive"};
+    if (now - entry.rejection_time <= warning_duration) {
+      return {.error = entry.rejection};
+    }
+    return {.error = block.reference + ": no frame within timeAllowedToLive" +
+                     (now - entry.other_reference_time <= warning_duration
+                          ? "; a frame at its address has gocbRef " + entry.other_reference
+                          : "")};
   }
   const std::vector<DataValue>& values = entry.subscription.get_values();
   const DataAttribute& attribute = block.attributes.at(input.value.attribute);

@@ -42,21 +42,25 @@ class Subscriber {
   /// Describes each recent rejection, and each of `interfaces` on which frames are missing.
   std::vector<std::string> list_warnings(GridTime now,
                                          const std::vector<std::string>& interfaces) const;
-  const RejectionCounts& get_rejection_counts() const { return rejection_counts_; }
+  /// Omits `excluded_blocks`, whose frames another subscriber counts too.
+  RejectionCounts get_rejection_counts(std::span<const ControlBlock> excluded_blocks = {}) const;
 
  private:
   struct Entry {
     Subscription subscription;
     std::string rejection;  ///< The newest.
     GridTime rejection_time;
+    RejectionCounts rejection_counts{};
+    /// The newest unknown gocbRef at this block's address. It explains a block with no frames.
+    std::string other_reference;
+    GridTime other_reference_time;
   };
 
-  void record_rejection(Entry& entry, GridTime time, const Rejection& rejection);
+  static void record_rejection(Entry& entry, GridTime time, const Rejection& rejection);
 
   std::vector<Entry> entries_;
   /// By the destination and the APPID, which several blocks may share.
   std::map<std::pair<MacAddress, std::uint16_t>, std::vector<std::size_t>> block_indexes_;
-  RejectionCounts rejection_counts_{};
 };
 
 }  // namespace zomara

@@ -8,6 +8,9 @@
 namespace zomara {
 namespace {
 
+/// It takes 16 KiB, and a breaker's operation is about three states.
+constexpr std::size_t max_history_size = 1024;
+
 /// Both counters wrap.
 bool is_ahead(std::uint32_t number, std::uint32_t other) {
   return static_cast<std::int32_t>(number - other) > 0;
@@ -16,6 +19,16 @@ bool is_ahead(std::uint32_t number, std::uint32_t other) {
 GridTime compute_expiry(const ReceivedMessage& received) {
   return received.time + std::min<Duration>(received.message.time_allowed_to_live_ms * 1ms,
                                             Subscription::max_time_allowed_to_live);
+}
+
+/// A device with no clock can send the same stNum and t after each start. It flags t, or begins at
+/// a fixed date, such as 1970 or 2000.
+bool has_valid_state_time(const ReceivedMessage& received) {
+  constexpr std::uint64_t clock_fault_bits = 0x60;  // ClockFailure and ClockNotSynchronized.
+  const std::uint64_t state_time = received.message.state_time;
+  return (state_time & clock_fault_bits) == 0 &&
+         received.time - GridTime(static_cast<std::int64_t>(state_time >> 32) * 1s) <
+             std::chrono::years(1);
 }
 
 }  // namespace
@@ -61,17 +74,40 @@ Subscription::Result Subscription::handle_message(const ReceivedMessage& receive
   // A publisher can restart with a clock that is behind. One delayed frame has no successor.
   const bool has_expired =
       !is_valid(received.time) && received.time - arrival_time_ > device_timeout;
-  const bool has_restarted =
-      has_expired && previous && previous != position_ && position.continues_from(*previous);
-  if (!position_ || position.is_newer_than(*position_) || has_restarted) {
+  const bool continues_network = previous && position.continues_from(*previous);
+  const bool has_restarted = has_expired && continues_network && previous != position_;
+  // After a backward step of the publisher's clock, such a frame has the later time.
+  const bool is_lagging = position_ && continues_network && !position.continues_from(*position_) &&
+                          is_ahead(position_->state_number, position.state_number);
+  const bool is_replay = is_replayed(position);
+  if (!is_replay &&
+      (!position_ || (position.is_newer_than(*position_) && !is_lagging) || has_restarted)) {
     return accept_message(received, position);
   }
-  if (!previous || position.continues_from(*previous)) {
+  if (!previous || continues_network) {
     return {};  // This network is slower than the other.
   }
-  network.position = has_expired ? position : previous;
+  network.position = has_expired && !is_replay ? position : previous;
   return {.rejection = {
               {RejectionCause::stale, "stNum, sqNum and t precede those of an earlier frame"}}};
+}
+
+bool Subscription::is_replayed(const Position& position) const {
+  return std::ranges::any_of(history_, [&](const Position& accepted) {
+    return position.has_same_state(accepted) &&
+           !is_ahead(position.sequence_number, accepted.sequence_number);
+  });
+}
+
+void Subscription::record_position(const ReceivedMessage& received, const Position& position) {
+  if (!history_.empty() && history_.back().has_same_state(position)) {
+    history_.back() = position;
+  } else if (has_valid_state_time(received)) {
+    if (history_.size() == max_history_size) {
+      history_.pop_front();
+    }
+    history_.push_back(position);
+  }
 }
 
 std::optional<Rejection> Subscription::check_configuration(const ReceivedMessage& received) const {
@@ -130,6 +166,7 @@ Subscription::Result Subscription::accept_message(const ReceivedMessage& receive
       .has_changed = has_other_data || !is_continuous || !is_valid(received.time),
       .gap_start = position_ && !is_continuous ? std::optional(arrival_time_) : std::nullopt};
   position_ = position;
+  record_position(received, position);
   source_ = received.header.source;
   arrival_time_ = received.time;
   expiry_ = compute_expiry(received);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "devices/goose/configuration.hpp"
 
 namespace zomara {
@@ -55,6 +57,9 @@ class Subscription {
     std::uint64_t state_time = 0;
 
     bool operator==(const Position&) const = default;
+    bool has_same_state(const Position& other) const {
+      return state_number == other.state_number && state_time == other.state_time;
+    }
     /// Whether this is a later frame of the same state, or one of the next state.
     bool continues_from(const Position& earlier) const;
     bool is_newer_than(const Position& other) const;
@@ -66,6 +71,9 @@ class Subscription {
   };
 
   std::optional<Rejection> check_configuration(const ReceivedMessage& received) const;
+  /// Whether this frame, or a later one of its state, has been accepted.
+  bool is_replayed(const Position& position) const;
+  void record_position(const ReceivedMessage& received, const Position& position);
   Result accept_message(const ReceivedMessage& received, const Position& position);
   /// Rejects a frame which shows that the publisher has left its last valid state.
   Result invalidate_values(const ReceivedMessage& received, Rejection rejection);
@@ -78,6 +86,7 @@ class Subscription {
   std::vector<DataValue> values_;
   GridTime expiry_ = GridTime::min();
   std::array<Network, max_goose_interface_count> networks_;
+  std::deque<Position> history_;  ///< The last accepted frame of each recent state.
 };
 
 }  // namespace zomara

@@ -38,6 +38,11 @@ def wait_until(description, get_result, timeout_s=10, period_s=0.2):
     return result
 
 
+def uses_goose(protocol, substation_index):
+    """With "mixed", neighbouring substations, which share a host, have different protocols."""
+    return protocol == "goose" or (protocol == "mixed" and substation_index % 2 == 0)
+
+
 def serve_devices(servers):
     async def serve_all():
         await asyncio.gather(*(server.serve_forever() for server in servers))
@@ -53,11 +58,13 @@ class DeviceDeployment(contextlib.ExitStack):
         groups = self.grid.substations.values()
         self.pmus = [PmuServer(self.grid, index, feeders, has_unit_channels=True)
                      for index, feeders in enumerate(groups)]
-        self.uses_goose = options.protocol == "goose"
         self.contact_times_ns = multiprocessing.RawArray("q", len(self.grid.units))
         self.breaker_servers = [GooseServer(self.grid, index, feeders, self.contact_times_ns)
-                                if self.uses_goose else BreakerServer(self.grid, feeders)
+                                if uses_goose(options.protocol, index)
+                                else BreakerServer(self.grid, feeders)
                                 for index, feeders in enumerate(groups)]
+        self.goose_servers = [server for server in self.breaker_servers
+                              if isinstance(server, GooseServer)]
         self.has_counters = False
         self.trip_times_s = {}
         self.hosts = {}
@@ -85,7 +92,7 @@ class DeviceDeployment(contextlib.ExitStack):
     def format_breaker_cells(self, feeder):
         server = self.find_breaker_server(feeder)
         index = server.feeders.index(feeder)
-        if self.uses_goose:
+        if server in self.goose_servers:
             node, outputs = f"{server.name}CTRL/XCBR{index + 1}", f"{server.gateway_name}UFLS/"
             # Half of the supervised breakers, and half of the others, have a counter.
             counter = f"{node}.OpCnt" if feeder % 4 < 2 else ""
@@ -112,14 +119,14 @@ class DeviceDeployment(contextlib.ExitStack):
     def write_station_file(self):
         """Returns the keys that each host needs for it."""
         icd_texts = [self.run_command("export-icd", server.substation, "--grid", self.options.grid)
-                     for server in self.breaker_servers]
+                     for server in self.goose_servers]
         (self.directory / "station.scd").write_text(
-            format_station_file(self.breaker_servers, icd_texts))
+            format_station_file(self.goose_servers, icd_texts))
         return f'scd = "station.scd"\ngoose_interfaces = {json.dumps(GATEWAY_INTERFACES)}\n'
 
     def write_files(self):
         self.write_point_map(self.directory / "points.csv")
-        goose_keys = self.write_station_file() if self.uses_goose else ""
+        goose_keys = self.write_station_file() if self.goose_servers else ""
         text = (f'grid = "{self.options.grid}"\npoints = "points.csv"\n'
                 f'scheme = "{self.options.scheme}"\n'
                 f"[system]\nnominal_hz = {self.options.nominal_hz}\n"
@@ -231,7 +238,7 @@ class DeviceDeployment(contextlib.ExitStack):
 
 @contextlib.contextmanager
 def start_deployment(description, scheme="adaptive", parents=(), deployment_type=DeviceDeployment,
-                     protocols=("modbus", "goose")):
+                     protocols=("modbus", "goose", "mixed")):
     """Parses the command line, and runs the devices and hosts until the context ends."""
     parser = argparse.ArgumentParser(description=description, parents=parents)
     for name, default in (("--programs", "build"), ("--plant", "build/tests/plant_pipe"),
@@ -244,7 +251,7 @@ def start_deployment(description, scheme="adaptive", parents=(), deployment_type
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--first-port", type=int, default=random.randrange(10_000, 29_000))
     options = parser.parse_args(namespace=argparse.Namespace(scheme=scheme))
-    if options.protocol == "goose":
+    if options.protocol != "modbus":
         enter_private_network()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="zomara-devices-"))

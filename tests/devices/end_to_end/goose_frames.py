@@ -33,10 +33,14 @@ def enter_private_network():
         Path("/proc/self", name).write_text(text)
     set_link_state("lo", "up")
     for gateway, device in zip(GATEWAY_INTERFACES, DEVICE_INTERFACES):
-        subprocess.run(["ip", "link", "add", "name", gateway, "type", "veth", "peer", "name",
-                        device], check=True)
-        set_link_state(gateway, "up")
-        set_link_state(device, "up")
+        add_network(gateway, device)
+
+
+def add_network(gateway, device, *gateway_options):
+    subprocess.run(["ip", "link", "add", "name", gateway, *gateway_options, "type", "veth", "peer",
+                    "name", device], check=True)
+    set_link_state(gateway, "up")
+    set_link_state(device, "up")
 
 
 def set_link_state(interface, state):

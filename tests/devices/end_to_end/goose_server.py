@@ -12,6 +12,7 @@ from goose_frames import (BIT_STRING, BOOLEAN, DEVICE_INTERFACES, INTEGER, STRUC
 
 VLAN_ID = 0x12
 CONFIGURATION_REVISION = 10_000
+MAX_STATE_NUMBER = 2**32 - 1
 MIN_TIME_NS, MAX_TIME_NS = 4_000_000, 500_000_000
 # The interpreter can be this late, which a real device is not.
 SCHEDULING_ALLOWANCE_MS = 200
@@ -39,8 +40,8 @@ class ControlBlock:
         """Returns the frame that is due, if any."""
         now_ns, data = time.time_ns(), b"".join(entries)
         if data != self.fields["allData"]:
-            self.fields.update(stNum=self.fields["stNum"] + 1, sqNum=0, t=encode_time(now_ns),
-                               allData=data, numDatSetEntries=len(entries))
+            self.fields.update(stNum=self.fields["stNum"] % MAX_STATE_NUMBER + 1, sqNum=0,
+                               t=encode_time(now_ns), allData=data, numDatSetEntries=len(entries))
             self.interval_ns = MIN_TIME_NS
         elif now_ns >= self.deadline_ns:
             self.fields["sqNum"] += 1
@@ -65,6 +66,7 @@ class GooseServer:
         self.blocks = [ControlBlock(self.name, name, 0x100 * number + index)
                        for number, name in enumerate(("Feeders", "Plant"), 1)]
         self.is_silent = multiprocessing.RawValue("b", False)
+        self.must_restart = multiprocessing.RawValue("b", False)
         self.is_stuck = multiprocessing.RawValue("b", False)
         self.fault = multiprocessing.RawValue("i", GooseFault.NONE)
         self.is_line_open = multiprocessing.RawValue("b", False)
@@ -126,6 +128,10 @@ class GooseServer:
         read_inputs = None
         while True:
             await asyncio.sleep(0.001)
+            if self.must_restart.value:
+                self.must_restart.value = False
+                for block in self.blocks:
+                    block.fields.update(stNum=0, allData=None)
             fault = self.fault.value
             inputs = (self.grid.newest_index.value, fault, bytes(self.trip_times_ns))
             if inputs != read_inputs:

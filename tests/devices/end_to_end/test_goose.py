@@ -14,6 +14,7 @@ from device_deployment import DeviceDeployment, start_deployment, wait_until
 from goose_frames import (DEVICE_INTERFACES, GATEWAY_INTERFACES, encode_frame, open_socket,
                           set_link_state)
 from goose_server import VLAN_ID, ControlBlock, GooseFault, encode_position
+from pmu_server import StreamFault
 from simulated_grid import read_rows
 from test_meters import wait_for_health
 
@@ -125,6 +126,19 @@ def check_invalid_inputs(deployment):
     assert commissioning.list_log_keys(deployment) == []
 
 
+def check_stream_fault_is_displayed(deployment):
+    """Two control blocks, a unit and a line have more warnings than an alarm shows."""
+    server, pmu = deployment.breaker_servers[0], deployment.pmus[1]
+    server.fault.value = GooseFault.TEST_FLAG
+    wait_for_alarm_text(deployment, " more. Feeders affected: 0.")
+    pmu.fault.value = StreamFault.BAD_CHECKSUM
+    wait_for_alarm_text(deployment, "checksum")
+    server.fault.value, pmu.fault.value = GooseFault.NONE, StreamFault.NONE
+    for alarm_id in ("stream_fault", "breaker_device_fault"):
+        wait_until(f"{alarm_id} lists no feeder",
+                   lambda name=alarm_id: not commissioning.list_alarm_feeders(deployment, name))
+
+
 def check_network_loss(deployment):
     """The second network stays down for the rest of the test."""
     set_link_state(DEVICE_INTERFACES[1], "down")
@@ -188,7 +202,8 @@ def main():
         commissioning.run_checks(deployment, [
             commissioning.check_points, commissioning.check_shadow_mode, check_statuses,
             check_failed_contact, check_foreign_frames, check_invalid_inputs,
-            commissioning.check_device_faults, check_network_loss, commissioning.check_unit_trip,
+            check_stream_fault_is_displayed, commissioning.check_device_faults, check_network_loss,
+            commissioning.check_unit_trip,
             commissioning.check_default_supervision, commissioning.check_restore_after_disk_loss,
             check_close_at_failover, commissioning.check_local_opening, check_capture_with_tshark])
 

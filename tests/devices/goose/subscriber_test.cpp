@@ -109,6 +109,8 @@ TEST_F(SubscriberTest, RejectsEachReplayedFrame) {
   }
   EXPECT_EQ(read_position().value, 0);
   EXPECT_EQ(subscriber.get_rejection_counts(), (RejectionCounts{0, 0, 0, 3}));
+  EXPECT_EQ(subscriber.get_rejection_counts(std::array{ControlBlock{.reference = "G"}}),
+            RejectionCounts());
   EXPECT_THAT(list_warnings(), ElementsAre(HasSubstr("G: rejected a stale frame")));
 }
 
@@ -134,6 +136,75 @@ TEST_F(SubscriberTest, RestartWithAnUnsetClockNeedsTwoFramesAfterTheExpiry) {
   ++message.sequence_number;
   EXPECT_TRUE(deliver_frame().value().gap_start);
   EXPECT_EQ(read_position().value, 0);
+}
+
+TEST_F(SubscriberTest, RejectsARecordingOfAFailedDevice) {
+  std::vector<GooseMessage> recording;
+  for (const char position : {open_bits, closed_bits}) {
+    set_state(message.state_number + 1, position);
+    for (; message.sequence_number < 3; ++message.sequence_number) {
+      deliver_frame();
+      recording.push_back(message);
+    }
+  }
+  now += 3s;
+  for (const GooseMessage& recorded_message : recording) {
+    message = recorded_message;
+    EXPECT_FALSE(deliver_frame());
+    EXPECT_FALSE(read_position().value);
+  }
+  EXPECT_THAT(read_position().error, HasSubstr("stale frame"));
+  ++message.sequence_number;
+  EXPECT_TRUE(deliver_frame());  // The device has returned.
+  EXPECT_EQ(read_position().value, 1);
+}
+
+TEST_F(SubscriberTest, RejectsAFrameFromBeforeARestart) {
+  set_state(2, open_bits);
+  deliver_frame();
+  const GooseMessage recorded_message = message;
+  // The first has the preceding stNum, and the second has an earlier time.
+  for (const bool has_clock : {true, false}) {
+    now += 3s;
+    set_state(has_clock ? 1 : 7, closed_bits);
+    message.state_time = has_clock ? message.state_time : 0;
+    for (; message.sequence_number < 2; ++message.sequence_number) {
+      deliver_frame();
+    }
+    message = recorded_message;
+    EXPECT_FALSE(deliver_frame());
+    EXPECT_EQ(read_position().value, 1) << has_clock;
+  }
+}
+
+TEST_F(SubscriberTest, DeviceWithNoClockMayRepeatItsFramesAtEachStart) {
+  constexpr std::uint64_t clock_not_synchronized = 0x20;
+  now += 10'000 * 24h;
+  for (const std::uint64_t state_time :
+       {std::uint64_t{0}, encode_utc_time(now - 1h) | clock_not_synchronized}) {
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      now += 3s;
+      set_state(1, closed_bits);
+      for (message.state_time = state_time; message.sequence_number < 3;
+           ++message.sequence_number) {
+        deliver_frame();
+      }
+      EXPECT_EQ(read_position().value, 1) << state_time;
+    }
+  }
+}
+
+TEST_F(SubscriberTest, SlowerNetworkRevertsNoStateAfterABackwardClockStep) {
+  deliver_frame(1);
+  GooseMessage closed_message = message;
+  set_state(6, open_bits);
+  message.state_time = encode_utc_time(now - 1s);
+  EXPECT_TRUE(deliver_frame());
+  message = closed_message;
+  ++message.sequence_number;  // The faster network has lost this frame.
+  EXPECT_FALSE(deliver_frame(1));
+  EXPECT_EQ(read_position().value, 0);
+  EXPECT_EQ(subscriber.get_rejection_counts(), RejectionCounts());
 }
 
 TEST_F(SubscriberTest, FlaggedOrMismatchedFrameInvalidatesOnlyIfItIsThePublishers) {
@@ -190,6 +261,15 @@ TEST_F(SubscriberTest, IgnoresATestSetAndOtherVlansAndControlBlocks) {
   EXPECT_TRUE(deliver_frame());  // A switch has removed the VLAN.
 }
 
+TEST_F(SubscriberTest, ErrorNamesAnotherControlBlockAtTheAddressOfAMissingOne) {
+  now += 3s;
+  message.control_block = "H";
+  deliver_frame();
+  EXPECT_THAT(read_position().error, HasSubstr("a frame at its address has gocbRef H"));
+  now += 6s;
+  EXPECT_EQ(read_position().error, "G: no frame within timeAllowedToLive");
+}
+
 TEST_F(SubscriberTest, ValueNeedsGoodQualityAndOnePosition) {
   for (const auto& [position, quality, expected] :
        std::vector<std::tuple<char, int, std::string>>{{open_bits, 0x4000, "invalid"},
@@ -209,6 +289,38 @@ TEST_F(SubscriberTest, ValueNeedsGoodQualityAndOnePosition) {
   set_state(message.state_number + 1, open_bits);
   deliver_frame();
   EXPECT_EQ(subscriber.read_input({{0, 2}}, now).error, "OpCnt.stVal is negative");
+}
+
+using KnownIssueGoose = SubscriberTest;
+
+TEST_F(KnownIssueGoose, FailedDeviceIsBelievedUntilItsLastFrameExpires) {
+  ++message.sequence_number;
+  message.time_allowed_to_live_ms = 20'000;
+  deliver_frame();
+  now += 20s;
+  EXPECT_EQ(read_position().value, 1);
+}
+
+TEST_F(KnownIssueGoose, UnseenRecordingOfAFailedDevicePassesForItsRestart) {
+  set_state(3, open_bits);
+  message.state_time = encode_utc_time(now - 1min);
+  now += 3s;
+  deliver_frame();
+  ++message.sequence_number;
+  deliver_frame();
+  EXPECT_EQ(read_position().value, 0);
+}
+
+TEST(StatusMonitor, LaterChangeDoesNotMoveAnEarlierOne) {
+  constexpr GridTime time{1000s};
+  StatusMonitor monitor;
+  monitor.add_reading(time, {.value = 1});
+  monitor.add_reading(time + 100ms, {.value = 0});
+  monitor.add_reading(time + 105ms, {.error = "bad state"});
+  EXPECT_EQ(monitor.get_status(time + 60ms), UnitStatus::online);
+  monitor.add_reading(time + 110ms, {.value = 0});
+  EXPECT_EQ(monitor.get_status(time + 60ms), UnitStatus::online);
+  EXPECT_EQ(monitor.get_status(time + 80ms), UnitStatus::offline);
 }
 
 TEST(StatusMonitor, SampleHasThePositionOfItsOwnTime) {
