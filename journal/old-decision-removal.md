@@ -46,7 +46,6 @@ Of the 66 files, 28 hold with both wirings under the new decision, and are now s
 | File | Before | At the switch |
 |---|---|---|
 | `severely-overloaded-relay-hosts`, full wiring | Under 48.8 Hz | A collapse |
-| `trip-after-held-loss`, full | Held | A collapse |
 | `largest-trip-in-short-bus-outage`, basic | Broken order | 48.75 Hz, and 114% shed |
 | `loss-at-power-station-is-oversized`, full | An over-shed | 135% shed, and 51.2 Hz |
 | `cut-off-relays-oversize-trip-after-load-drop`, full | Held | 112% shed |
