@@ -36,10 +36,8 @@ AcParameters scale_inertia(AcParameters parameters, double factor) {
 AcOperatingPoint add_unmetered_source(const RecordedTrip& trip,
                                       std::optional<std::size_t> source_bus) {
   AcOperatingPoint point = trip.point;
-  double source_mw = trip.trace.initial_load_mw / (1 - typical_line_loss_share);
-  for (const std::optional<double>& output_mw : point.output_mw) {
-    source_mw -= output_mw.value_or(0);
-  }
+  const double source_mw =
+      compute_unmetered_mw(trip.trace.initial_load_mw, sum_outputs_mw(point.output_mw));
   const double source_share =
       std::max(source_mw, 0.0) / std::reduce(point.load_mw.begin(), point.load_mw.end());
   for (std::size_t bus = 0; bus < point.load_mw.size(); ++bus) {

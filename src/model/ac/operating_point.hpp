@@ -7,6 +7,15 @@ namespace zomara {
 /// As a share of generation.
 inline constexpr double typical_line_loss_share = 0.02;
 
+/// The generation that no unit gives: `load_mw` and typical line losses, less the units'
+/// `output_mw`. Line losses differ from the typical ones by about 1% of the load, so it can be
+/// negative.
+constexpr double compute_unmetered_mw(double load_mw, double output_mw) {
+  return load_mw / (1 - typical_line_loss_share) - output_mw;
+}
+
+double sum_outputs_mw(const UnitOutputs& output_mw);
+
 struct AcOperatingPoint {
   std::vector<double> load_mw;       ///< By bus, at nominal voltage and frequency, before scaling.
   std::vector<double> injection_mw;  ///< By bus, or empty: constant power at unity power factor.

@@ -428,10 +428,7 @@ std::vector<TrainedIncident> train_incidents(const Grid& grid, const SystemOptio
   std::vector<LossSource> sources = list_sources(grid, inputs, min_mw / 2, region_count);
   std::ranges::move(list_other_sources(grid, options, inputs, min_mw / 2),
                     std::back_inserter(sources));
-  double unmetered_mw = load_mw / (1 - typical_line_loss_share);
-  for (const std::optional<double>& output_mw : inputs.output_mw) {
-    unmetered_mw -= output_mw.value_or(0);
-  }
+  const double unmetered_mw = compute_unmetered_mw(load_mw, sum_outputs_mw(inputs.output_mw));
   std::vector<TrainedIncident> results(sources.size());
   run_in_parallel(sources.size(), thread_count, [&](std::size_t index) {
     wire::Hypothesis& source = sources[index].hypothesis;

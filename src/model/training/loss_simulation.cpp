@@ -11,11 +11,6 @@ constexpr const AcParameterRanges& uncertainty = planning_uncertainty;
 /// From nearly constant power to constant impedance.
 constexpr UniformRange load_voltage_exponent{0.4, 2.1};
 
-double sum_outputs_mw(const UnitOutputs& output_mw) {
-  return std::transform_reduce(output_mw.begin(), output_mw.end(), 0.0, std::plus(),
-                               [](std::optional<double> mw) { return mw.value_or(0); });
-}
-
 /// The width of the range of `parameter` when no trip has measured it.
 double get_default_width(CommonParameter parameter) {
   switch (parameter) {
@@ -73,8 +68,8 @@ AcOperatingPoint make_point(const Grid& grid, const ModelInputs& inputs,
                          inputs.output_mw,
                          {inputs.open_lines.begin(), inputs.open_lines.end()}};
   const double load_mw = std::reduce(point.load_mw.begin(), point.load_mw.end());
-  const double supply_mw = load_mw / (1 - typical_line_loss_share);
-  double unmetered_mw = supply_mw - sum_outputs_mw(point.output_mw);
+  double unmetered_mw = compute_unmetered_mw(load_mw, sum_outputs_mw(point.output_mw));
+  const double supply_mw = unmetered_mw + sum_outputs_mw(point.output_mw);
   if (hypothesis.has_unit()) {
     point.output_mw[hypothesis.unit()].reset();
   } else {

@@ -14,11 +14,6 @@ namespace {
 /// With no backup trip, later ranks replace this share of the load. It is nearly the fault budget.
 constexpr double failed_share = 0.09;
 
-double compute_unmetered_mw(const wire::TableHeader& header) {
-  return header.load_mw() / (1 - typical_line_loss_share) -
-         std::reduce(header.unit_output_mw().begin(), header.unit_output_mw().end());
-}
-
 std::optional<std::uint32_t> find_likeliest_unit(const LossBelief& belief) {
   return belief.explanations.empty() ? std::nullopt : belief.explanations.front().unit;
 }
@@ -91,7 +86,10 @@ void LocalDecision::advance_time() {
 }
 
 LossPrior LocalDecision::make_prior(SampleIndex jump_index) const {
-  LossPrior prior{model_, units_, header_->load_mw(), shed_mw_, compute_unmetered_mw(*header_)};
+  const double output_mw =
+      std::reduce(header_->unit_output_mw().begin(), header_->unit_output_mw().end());
+  LossPrior prior{model_, units_, header_->load_mw(), shed_mw_,
+                  compute_unmetered_mw(header_->load_mw(), output_mw)};
   const SwingModel& model = incident_->model;
   for (std::size_t unit = 0; unit < model.get_unit_count(); ++unit) {
     if (!model.is_online(unit, jump_index - CutOffContract::overdue_count) &&
