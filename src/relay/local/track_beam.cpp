@@ -12,11 +12,10 @@ constexpr EventStep partial_round{EventOutcome::answered, 0.6F, 0.2F, 0.05};
 constexpr EventStep later_round{EventOutcome::answered, 0.8F, 0.45F, 0.05};
 constexpr float min_remainder_share = 0.15F;
 
-// A loss with no unit is reversed if it is generation that stopped in a fault, or a resistive
-// fault. Main protection clears most of those within `main_clearing_count`, so a later reversal
-// with no sign of a fault is rare.
+// A loss with no unit is reversed if it is generation that stopped in a fault. With no sign of one,
+// it is a purely resistive fault that main protection clears, which the faults' responses fit
+// poorly.
 constexpr EventStep reversal{EventOutcome::other, 1, 0.05F, 0.1};
-constexpr EventStep late_reversal{EventOutcome::other, 1, 0.05F, 0.003};
 constexpr int main_clearing_count = count_samples(150ms);
 
 constexpr EventStep clearing{EventOutcome::answered, 1, 0.02F, 0.1};
@@ -104,8 +103,7 @@ void TrackBeam::add_steps(const ResponseTrack& track, const TrackSample& sample)
   add_step(whole_round, is_first && sample.is_rising);
   if (sample.is_valid) {
     const bool is_late = sample.index - track.get_onset_index() >= main_clearing_count;
-    add_step(is_late && !track.has_fault() ? late_reversal : reversal,
-             is_first && !track.get_source().unit);
+    add_step(reversal, is_first && !track.get_source().unit && (!is_late || track.has_fault()));
     add_step(partial_round, is_first && sample.is_rising);
     const float remainder = std::max(1 - track.get_step_share(), min_remainder_share);
     add_step({later_round.outcome, remainder * later_round.share,
