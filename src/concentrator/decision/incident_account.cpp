@@ -106,6 +106,9 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   if (step.kind == Kind::unread && step.last_index > step.before_index) {
     return;
   }
+  if (step.is_refuted && !release_indexes_.contains(step.first_index)) {
+    return;
+  }
   const bool is_significant = std::abs(mw) > significant_sigmas * step.size.sigma_mw;
   if (step.kind == Kind::unread && mw > 0 && tally.incident.phase == Phase::shedding) {
     const double uncut_mw = std::min(mw, tally.load_error_mw - tally.uncut_mw);

@@ -38,6 +38,8 @@ class BalanceFitter {
   std::optional<SampleIndex> update_oscillation(const BalanceContext& context,
                                                 const std::deque<PowerStep>& steps);
 
+  bool has_oscillation() const { return oscillation_.has_value(); }
+
  private:
   /// The input of the newest fit.
   struct Problem {

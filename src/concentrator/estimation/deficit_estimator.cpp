@@ -20,6 +20,9 @@ constexpr double min_fall_share = 0.25;
 /// Governors then take over, but until then the fall outgrows the wander of frequency.
 constexpr double max_fall_time_s = 1.5;
 
+/// By this many samples after a fault, a loss in it has lowered frequency.
+constexpr int refutation_count = count_samples(2500ms);
+
 /// The median slope of this many samples outlasts a jump of phase.
 constexpr int fall_count = count_samples(240ms);
 
@@ -150,6 +153,39 @@ bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw)
           get_trace().get_sustained_deviation_hz()) *
              swing_model_->get_inertia(now) >
          min_fall_share * mw * elapsed_s;
+}
+
+/// Phasors that recover slowly from a fault leave a step that fades with no further jump. It would
+/// stay in the account until frequency fell for another reason.
+void DeficitEstimator::refute_steps() {
+  const SampleIndex now = get_newest_index();
+  const auto get_deviation_hz = [this](SampleIndex last) {
+    return get_trace()
+        .get_means()
+        .find_median(&TracePoint::deviation_hz, last - 4, last)
+        .value_or(0);
+  };
+  for (PowerStep& step : steps_) {
+    if (step.kind != Kind::cleared || step.has_trip || step.is_final ||
+        now - step.last_index < refutation_count) {
+      continue;
+    }
+    double lowest_hz = std::numeric_limits<double>::max();
+    for (SampleIndex index = step.last_index + refutation_count; index > step.last_index + 4;
+         index -= 5) {
+      lowest_hz = std::min(lowest_hz, get_deviation_hz(index));
+    }
+    // Generation that has returned has stopped the fall.
+    const bool has_later_step = std::ranges::any_of(steps_, [&](const PowerStep& later) {
+      return later.first_index > step.first_index &&
+             later.first_index - step.last_index < ShedSchedule::lasting_loss_count &&
+             later.size.mean_mw < -step.size.mean_mw / 4;
+    });
+    step.is_refuted =
+        step.size.mean_mw > 0 && !has_later_step &&
+        (get_deviation_hz(step.before_index) - lowest_hz) * swing_model_->get_inertia(now) <
+            min_fall_share * max_fall_time_s * step.size.mean_mw;
+  }
 }
 
 bool DeficitEstimator::is_frequency_falling(double mw) const {
@@ -293,6 +329,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   review_trips();
   review_oscillation();
   merge_unresolved_steps();
+  refute_steps();
 }
 
 }  // namespace zomara

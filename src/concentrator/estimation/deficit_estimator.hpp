@@ -58,6 +58,12 @@ class DeficitEstimator {
   /// Whether some bus's voltage is low and slides further, with no fault.
   bool is_voltage_collapsing() const;
 
+  /// Whether some voltage is still further below its value before `step` than a loss leaves it.
+  bool is_voltage_recovering(const PowerStep& step) const;
+
+  /// Whether the playback follows a forced oscillation.
+  bool has_oscillation() const { return fitter_.has_oscillation(); }
+
   bool is_in_fault() const {
     return !steps_.empty() && steps_.back().kind == PowerStep::Kind::fault;
   }
@@ -110,6 +116,7 @@ class DeficitEstimator {
   void track_fault(PowerStep& step);
   void replay_fault();
   void merge_unresolved_steps();
+  void refute_steps();
 
   PowerEstimate predict_output(const UnitStates& states, std::uint32_t unit,
                                const BalanceSample& sample) const;

@@ -293,6 +293,15 @@ void DeficitEstimator::merge_unresolved_steps() {
   }
 }
 
+bool DeficitEstimator::is_voltage_recovering(const PowerStep& step) const {
+  const double dip_pu =
+      -compute_phasor_changes(recorder_.get_history(), step.before_index, get_newest_index())
+           .real()
+           .minCoeff();
+  return dip_pu >
+         min_dip_pu + 2 * max_dip_pu_per_load * step.size.mean_mw / swing_model_->get_load_mw();
+}
+
 bool DeficitEstimator::is_voltage_collapsing() const {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex first = history.back().index - schedule_.jump_count;

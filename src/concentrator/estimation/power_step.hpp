@@ -38,6 +38,7 @@ struct PowerStep {
   bool may_return = true;     ///< A fault may have stopped inverters at its bus.
   bool is_gradual = false;  ///< It has no jump of phase, so it is part of a ramp or an oscillation.
   bool has_switched_line = false;  ///< The flows show, or may hide, that a line has switched.
+  bool is_refuted = false;  ///< Frequency did not answer it, so it was an error of measurement.
   bool is_final = false;
 
   bool may_be_oscillation() const { return is_gradual && zone.empty(); }

@@ -10,6 +10,16 @@ constexpr double double_switching_ratio = 4.0 / 3;
 /// standard errors.
 constexpr double max_error_share = 0.2;
 
+/// A smaller remainder of a loss that has returned may be an error of the balance.
+constexpr double remainder_sigmas = 3;
+
+/// The sum of `step` and the later steps.
+PowerEstimate sum_since(const DeficitEstimator& estimator, const PowerStep& step) {
+  const std::deque<PowerStep>& steps = estimator.get_steps();
+  const auto first = std::ranges::lower_bound(steps, step.first_index, {}, &PowerStep::first_index);
+  return estimator.sum_steps(first - steps.begin(), steps.size());
+}
+
 }  // namespace
 
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
@@ -62,13 +72,19 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   }
   // An oscillation moves the playback, but keeps frequency in the steady band.
   if (step.is_gradual) {
-    return outlasts_fault && (outlasts_return || !step.follows_fault) && has_fallen && total.is_low;
+    return outlasts_fault && (outlasts_return || !step.follows_fault) && has_fallen &&
+           total.is_low && !estimator.has_oscillation();
+  }
+  // The phasors of a voltage that recovers slowly distort the balance, as an oscillation does.
+  if (step.kind == PowerStep::Kind::cleared && !is_large && !total.is_low &&
+      (estimator.has_oscillation() || estimator.is_voltage_recovering(step))) {
+    return false;
   }
   if (step.follows_fault || held.is_remainder) {
     // What remains of a loss is no switching, and is shed once a feeder can resolve it.
-    const bool remains_of_loss = !step.zone.empty() && is_sized &&
-                                 step.size.mean_mw > two_switchings_mw &&
-                                 held.mw > estimator.get_resolution_mw() / 2;
+    const bool remains_of_loss =
+        !step.zone.empty() && held.mw > remainder_sigmas * sum_since(estimator, step).sigma_mw &&
+        step.size.mean_mw > two_switchings_mw && held.mw > estimator.get_resolution_mw() / 2;
     return has_fallen && (outlasts_return ? exceeds_two_switchings || remains_of_loss ||
                                                 (exceeds_switching && total.is_low)
                                           : is_located && is_large && !step.may_return);
@@ -81,10 +97,12 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
     return true;
   }
   // The openings of a shed can hide the rotors' pickup and the fall.
-  return outlasts_fault && ((is_located && exceeds_switching &&
-                             ((step.has_pickup && has_fallen) || total.is_shedding)) ||
-                            (has_fallen && (total.mw > prompt_mw || total.is_low ||
-                                            (outlasts_return && exceeds_two_switchings))));
+  return outlasts_fault &&
+         ((is_located && exceeds_switching &&
+           ((step.has_pickup && has_fallen) || total.is_shedding)) ||
+          (has_fallen && ((total.mw > prompt_mw && !outlasts_return) ||
+                          (total.is_low && total.mw > estimator.get_resolution_mw()) ||
+                          (outlasts_return && exceeds_two_switchings))));
 }
 
 }  // namespace zomara

@@ -81,6 +81,20 @@ TEST_P(StepClassification, LocatesALossBesideALineThatIsStillOpen) {
       HoldsPromises());
 }
 
+TEST_P(StepClassification, OpensNothingForSwitchingWhileAVoltageRecovers) {
+  for (const double switching_s : {2.5, 5.0}) {
+    EXPECT_THAT(
+        run_events(
+            fmt::format("{{at_s = 1.5, type = 'voltage_sag', substation = 'S22', "
+                        "voltage_pu = 0.35, phase_deg = -4, duration_s = 0.13, recovery_s = 4.9}},"
+                        "{{at_s = {}, type = 'load_step', substation = 'S08', mw = 5}}",
+                        switching_s),
+            GetParam()),
+        HoldsPromises())
+        << switching_s;
+  }
+}
+
 TEST_P(StepClassification, AForcedOscillationOpensNothingAndMisleadsNoLoss) {
   for (const double period_s : {0.5, 0.9, 2.0}) {
     const std::string oscillation = fmt::format(
