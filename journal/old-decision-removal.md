@@ -80,6 +80,7 @@ A test with the same name has the same cases and limits, unless a note says othe
 | `LossPosterior.*`, `Identification.BoundsEachLoss*` | `LossBelief.*`, `Identification.*` in `loss_belief_test.cpp`. **Weaker:** its three losses with no unit were added load, and are now generation. As added load, only 24 to 26 of 40 buses bound two of them, where 36 did: `KnownIssueIdentification` |
 | `Identification.FindsNoLossInFaultsOrLoadRejection` | `CutOffRelay.StaysClosedInSagsAndLoadRejections`, which follows each event for 1.9 s in place of 0.4 |
 | `FallMeasures.*` | Helpers of the old rules. `CutOffRelay.StaysClosedInAForcedOscillation`, `FieldEvents.*` and `RelayReplay.StaysClosedOnSags` are kept |
+| `SwingModel.ImbalanceBound*`, `Baseline.*` | Helpers of the old rules. `LocalDecision.ActsOnAFallThatNothingExplainsWithinItsImbalance` has the same bounds for a relay |
 | `ModelBuilder`'s tests of signatures, step responses and votes | The same checks on the incident responses. A wide inertia is now compared with the default by itself, and not together with narrowed loads |
 | `ResponseModel.KeepsOneFiniteStepResponseForEachSource` | `RejectsImpossibleValues` |
 | `UnitTelemetry.RocofExcludesTheInertiaOfLostAndOfflineUnits` | `SwingModel.TripRemovesInertiaFromItsSampleUntilItIsUndone` |

@@ -7,10 +7,7 @@
 
 namespace zomara {
 
-/// A few relays with a longer delay must not delay every frame and round.
-inline constexpr Duration usual_report_delay_limit = 300ms;
-
-/// If most relays are late, as on overloaded hosts, the limit rises up to this.
+/// A frame waits at most this long, if most relays are late as on overloaded hosts.
 inline constexpr Duration overload_report_delay_limit = 600ms;
 
 /// Every bus at one sample. A bus with no valid reading is NaN.

@@ -229,16 +229,6 @@ using Float4 = Vector<float, 4>;
 using Float8 = Vector<float, 8>;
 using Float16 = Vector<float, 16>;
 
-/// Returns the sum of the lanes, in each lane.
-inline Float8 sum_lanes(const Float8& value) {
-  auto sum = value.registers[0];
-  sum += __builtin_shufflevector(sum, sum, 1, 0, 3, 2, 5, 4, 7, 6);
-  sum += __builtin_shufflevector(sum, sum, 2, 3, 0, 1, 6, 7, 4, 5);
-  Float8 result;
-  result.registers[0] = sum + __builtin_shufflevector(sum, sum, 4, 5, 6, 7, 0, 1, 2, 3);
-  return result;
-}
-
 // Clang's `flatten` is not recursive.
 #if defined(__x86_64__) && !defined(__clang__)
 #define ZOMARA_TARGET(features) [[gnu::target(features), gnu::flatten]]

@@ -80,20 +80,12 @@ struct ShedSchedule {
             count_samples(from_seconds(options.measurement_window_cycles / options.nominal_hz)) +
             (get_interpolation_delay(options.frames_per_s) > 0s ? 2 : 1)),
         confirmation_count(jump_count + 5),
-        min_breaker_count(count_samples(from_seconds(options.min_breaker_time_s))),
         max_breaker_count(count_samples(from_seconds(options.max_breaker_time_s))),
-        round_trip_count(
-            count_samples(from_seconds(2 * options.network_delay_s) + get_sample_delay(options))),
-        opening_timeout(from_seconds(options.max_breaker_time_s) + sample_period),
         urgent_hz_per_s((options.nominal_hz - options.minimum_hz) / urgent_time_s),
         surplus_hz((options.steady_maximum_hz - options.nominal_hz) / 2),
         low_fall_hz(0.92 * (options.nominal_hz - options.steady_minimum_hz)),
         hold_fall_hz((options.nominal_hz - options.minimum_hz) / 2),
         emergency_fall_hz(0.46 * (options.nominal_hz - options.minimum_hz)) {}
-
-  /// From the fleet's sample until every relay has measured an opening, if the network works. Two
-  /// samples allow for late relays.
-  int get_visible_count() const { return round_trip_count + min_breaker_count + 2; }
 
   /// From a trip command until its phase jump has left the measurement.
   int get_settling_count() const { return max_breaker_count + jump_count; }
@@ -122,10 +114,7 @@ struct ShedSchedule {
   double standalone_loss_mw;
   int jump_count;          ///< The frequency samples that one phase jump disturbs.
   int confirmation_count;  ///< By then the fall of frequency tells a loss from a phase jump.
-  int min_breaker_count;
   int max_breaker_count;
-  int round_trip_count;
-  Duration opening_timeout;  ///< From a trip command until a sample shows the opening.
   double urgent_hz_per_s;
 
   /// A loss that begins this far above nominal may be the return of load that had dropped.

@@ -13,28 +13,9 @@ constexpr double step_s = to_seconds(step_count * sample_period);
 /// Grid codes allow a governor deadband of 10 to 20 mHz.
 constexpr double deadband_hz = 0.015;
 
-// Load follows voltage with an exponent between these.
-constexpr double min_voltage_exponent = 0.3;
-constexpr double max_voltage_exponent = 1.5;
-
-/// The share of the nameplate response that governors certainly give.
-constexpr double min_governor_share = 0.7;
-
-constexpr double max_round_share = 0.75;
-
-/// From the middle of one round's measurement until the next round has opened its breakers.
-constexpr double round_interval_s = 0.6;
-
 double compute_tail_mean(const std::vector<float>& values, SampleIndex count) {
   count = std::min(count, std::ssize(values));
   return std::reduce(values.end() - count, values.end(), 0.0) / count;
-}
-
-/// The median of one member over a second that ended before the recent events.
-std::optional<double> find_earlier_level(const Trace& trace, float TracePoint::*member) {
-  const SampleIndex first =
-      std::max(trace.get_oldest_index(), trace.get_newest_index() - count_samples(8s));
-  return trace.find_median(member, first, first + count_samples(1s));
 }
 
 }  // namespace
@@ -73,16 +54,6 @@ double SwingModel::get_inertia(SampleIndex index) const {
   return inertia;
 }
 
-double SwingModel::get_largest_unit_inertia(double max_output_mw) const {
-  double inertia = 0;
-  for (const Governor& governor : governors_) {
-    if (governor.trip_index == Governor().trip_index && governor.output_mw <= max_output_mw) {
-      inertia = std::max(inertia, governor.inertia);
-    }
-  }
-  return inertia;
-}
-
 double SwingModel::advance_governors(std::vector<Governor>& governors, SampleIndex index,
                                      double deviation_hz) {
   const double error_hz = std::clamp(deviation_hz, -deadband_hz, deadband_hz) - deviation_hz;
@@ -114,32 +85,6 @@ std::vector<float> SwingModel::replay_trace(std::vector<Governor>& governors, co
 std::vector<float> SwingModel::replay_governors(const Trace& trace) const {
   std::vector<Governor> governors = governors_;
   return replay_trace(governors, trace);
-}
-
-double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first,
-                                      bool is_inertia_known) const {
-  const SampleIndex now = trace.get_newest_index();
-  const double fall_hz_per_s = trace.find_fall_hz_per_s(first, now).value_or(0);
-  if (fall_hz_per_s <= 0) {
-    return 0;
-  }
-  const double voltage_pu = *trace.find_median(&TracePoint::voltage_pu, first, now);
-  const double earlier_pu = find_earlier_level(trace, &TracePoint::voltage_pu).value_or(voltage_pu);
-  const double inertial_mw =
-      fall_hz_per_s *
-      std::max(get_inertia(now) - (is_inertia_known ? 0 : get_largest_unit_inertia(load_mw_)),
-               get_inertia(now) / 2);
-  // A fault can lower the measured voltage by more than any relief of load.
-  const double dip_mw = std::min(load_mw_ * (1 - voltage_pu / earlier_pu), inertial_mw / 2);
-  const double bound_mw =
-      inertial_mw + std::min(min_voltage_exponent * dip_mw, max_voltage_exponent * dip_mw) +
-      min_governor_share * compute_tail_mean(replay_governors(trace), now - first + 1);
-  // A larger deficit is several losses, or a phase jump, and waits for the next round if it can.
-  const double next_hz = options_.nominal_hz - fall_hz_per_s * round_interval_s +
-                         *trace.find_median(&TracePoint::deviation_hz, first, now);
-  return next_hz < options_.minimum_hz
-             ? std::max(bound_mw, 0.0)
-             : std::clamp(bound_mw, 0.0, max_round_share * largest_rating_mw_);
 }
 
 double SwingModel::predict_minimum_hz(std::vector<Governor> governors, SampleIndex now,
@@ -216,15 +161,6 @@ RecoveryGoal make_incident_goal(SampleIndex onset, SampleIndex now, double max_m
   const SampleIndex end = onset + ShedSchedule::incident_count;
   return {end, now + count_samples(end - now < count_samples(1s) ? 6s : 4s),
           now + count_samples(200ms) < end ? max_mw : 0};
-}
-
-bool is_emergency(const Trace& trace, double deviation_hz, const ShedSchedule& schedule) {
-  const double max_start_hz = schedule.emergency_fall_hz / 3;
-  if (!(deviation_hz < max_start_hz - schedule.emergency_fall_hz)) {
-    return false;
-  }
-  const double start_hz = find_earlier_level(trace, &TracePoint::deviation_hz).value_or(0);
-  return deviation_hz < std::clamp(start_hz, 0.0, max_start_hz) - schedule.emergency_fall_hz;
 }
 
 }  // namespace zomara

@@ -36,20 +36,12 @@ class SwingModel {
   /// 2 E / f0, in MW for each Hz/s.
   double get_inertia(SampleIndex index) const;
 
-  /// The most inertia that the trip of a unit of up to `max_output_mw` would remove.
-  double get_largest_unit_inertia(double max_output_mw) const;
-
   double get_largest_rating_mw() const { return largest_rating_mw_; }
   double get_load_mw() const { return load_mw_; }
   double get_nominal_hz() const { return options_.nominal_hz; }
 
   /// The governors' response to `trace`, for each sample from its oldest.
   std::vector<float> replay_governors(const Trace& trace) const;
-
-  /// A lower bound of the imbalance that remains after `first`, which assumes that a unit has
-  /// tripped unseen. It needs no signature and no onset. It is 0 unless frequency is falling.
-  double bound_imbalance_mw(const Trace& trace, SampleIndex first,
-                            bool is_inertia_known = false) const;
 
   /// The least load to shed now so that frequency meets `goal`, from the imbalance after `first`.
   /// If no amount does, it is the one that comes nearest, with the rest shed at its best time.
@@ -82,9 +74,5 @@ class SwingModel {
   double largest_rating_mw_ = 0;
   std::vector<Governor> governors_;
 };
-
-/// Whether `deviation_hz` is an emergency, measured from nominal or from a higher earlier
-/// frequency.
-bool is_emergency(const Trace& trace, double deviation_hz, const ShedSchedule& schedule);
 
 }  // namespace zomara

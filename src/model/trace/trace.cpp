@@ -1,35 +1,11 @@
 #include "model/trace/trace.hpp"
 
 #include <algorithm>
-#include <span>
 
 namespace zomara {
 namespace {
 
 constexpr int long_baseline_count = count_samples(500ms);
-
-/// An eighth of a swing at 0.8 Hz, over which it is nearly straight.
-constexpr std::size_t short_baseline_count = 8;
-
-/// With fewer samples, a fitted slope is worse than none.
-constexpr std::size_t min_slope_count = 5;
-
-Baseline fit_line(std::span<const double> values, double noise_sigma) {
-  const auto count = static_cast<double>(values.size());
-  const double centre = (count - 1) / 2;
-  const double spread = count * (count * count - 1) / 12;
-  Baseline line{.level_sigma = noise_sigma / std::sqrt(count), .slope_sigma = noise_sigma / 4};
-  for (std::size_t age = 0; age < values.size(); ++age) {
-    line.level += values[age] / count;
-    line.slope += values.size() < min_slope_count ? 0 : values[age] * (centre - age) / spread;
-  }
-  if (values.size() >= min_slope_count) {
-    line.level += centre * line.slope;
-    line.level_sigma *= 2;
-    line.slope_sigma = noise_sigma / std::sqrt(spread);
-  }
-  return line;
-}
 
 }  // namespace
 
@@ -73,19 +49,6 @@ std::optional<double> Trace::find_fall_hz_per_s(SampleIndex first, SampleIndex l
     return std::nullopt;
   }
   return select_middle(falls_hz) / to_seconds(lag * sample_period);
-}
-
-Baseline fit_baseline(const std::vector<double>& values, double noise_sigma) {
-  const Baseline whole = fit_line(values, noise_sigma);
-  Baseline recent =
-      fit_line(std::span(values).first(std::min(values.size(), short_baseline_count)), noise_sigma);
-  const double slope_change = std::abs(recent.slope - whole.slope);
-  if (slope_change < 3 * recent.slope_sigma) {
-    return whole;
-  }
-  // The quantity is swinging, so its slope will go on changing.
-  recent.slope_sigma = std::hypot(recent.slope_sigma, slope_change);
-  return recent;
 }
 
 int count_baseline_samples(const Trace& trace, SampleIndex onset, int jump_count) {

@@ -55,17 +55,6 @@ class Trace {
 /// Reorders `values`, which is not empty.
 double select_middle(std::vector<double>& values);
 
-/// The straight line that a quantity would have followed without a disturbance.
-struct Baseline {
-  double level = 0;  ///< At the last sample before the disturbance.
-  double slope = 0;  ///< For each sample.
-  double level_sigma = 0;
-  double slope_sigma = 0;
-};
-
-/// `values` are the samples before the disturbance, newest first, and not empty.
-Baseline fit_baseline(const std::vector<double>& values, double noise_sigma);
-
 /// The number of samples before `onset` that are valid and free of jumps, up to half a second.
 int count_baseline_samples(const Trace& trace, SampleIndex onset, int jump_count);
 

@@ -9,6 +9,7 @@
 #include "sim/scenario/relay_selection.hpp"
 #include "sim/scenario/scenario_executor.hpp"
 #include "sim/verdict/verdict.hpp"
+#include "support/nameplate_model.hpp"
 
 namespace zomara {
 
@@ -100,10 +101,7 @@ class FleetRig {
 
   void send_table(GridTime now) {
     auto slice = std::make_shared<wire::TableSlice>();
-    wire::TableHeader& header = *slice->mutable_header();
-    wire::GridModel model;
-    model.set_id(1);
-    model.mutable_bus_load_mw()->Resize(static_cast<int>(grid_.buses.size()), 0);
+    std::vector<float> bus_load_mw(grid_.buses.size());
     for (std::size_t index = 0; index < ranking_.size(); ++index) {
       const FeederId feeder = ranking_[index];
       const auto load_mw = static_cast<float>(is_open(feeder) ? 0 : plant_.get_feeder_mw(feeder));
@@ -113,31 +111,11 @@ class FleetRig {
                                                               : wire::FEEDER_DISARMED);
       row.set_load_mw(load_mw);
       row.add_positions()->set_rank(index + 1);
-      header.set_load_mw(header.load_mw() + load_mw);
-      model.mutable_bus_load_mw()->at(static_cast<int>(to_index(grid_[feeder].bus))) += load_mw;
+      bus_load_mw[to_index(grid_[feeder].bus)] += load_mw;
     }
-    for (const Unit& unit : grid_.units) {
-      wire::ModelUnit& entry = *model.add_units();
-      entry.set_kinetic_energy_mw_s(static_cast<float>(unit.get_kinetic_energy_mw_s()));
-      entry.set_max_mw(static_cast<float>(unit.max_mw));
-      entry.set_droop_pu(static_cast<float>(unit.droop_pu));
-      entry.set_primary_response_mw(static_cast<float>(unit.primary_response_mw));
-      entry.set_servo_time_s(static_cast<float>(unit.servo_time_s));
-      entry.set_turbine_time_s(static_cast<float>(unit.turbine_time_s));
-    }
-    for (const std::uint32_t unit : list_tabled_units(grid_)) {
-      header.set_online_units(header.online_units() |
-                              std::uint64_t{telemetry_.is_online(static_cast<int>(unit))}
-                                  << model.tabled_units_size());
-      header.add_unit_output_mw(telemetry_.output_mw(static_cast<int>(unit)));
-      model.add_tabled_units(unit);
-    }
-    header.set_planned_ns(to_nanoseconds(now));
-    header.set_telemetry_ns(telemetry_.measured_ns());
-    header.set_feeder_count(ranking_.size());
-    header.add_orders()->set_order_id(1);
+    *slice->mutable_header() = make_telemetry_header(grid_, telemetry_, now, bus_load_mw);
     if (record_.tables.empty()) {
-      monitor_.set_model(model);
+      monitor_.set_model(make_nameplate_model(grid_, bus_load_mw));
     }
     monitor_.handle_slice(now, slice);
     const double time_s = to_seconds(now - time_zero);

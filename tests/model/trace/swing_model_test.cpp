@@ -16,27 +16,6 @@ TEST(SwingModel, TripRemovesInertiaFromItsSampleUntilItIsUndone) {
   EXPECT_NEAR(model.get_inertia(100), 120, 0.01);
 }
 
-double bound_unseen_trip_mw(double deficit_mw) {
-  SingleMass grid{118};
-  grid.run_for(10s, 0);
-  grid.run_for(600ms, deficit_mw);
-  return make_swing_model().bound_imbalance_mw(grid.trace, grid.next_index - 15);
-}
-
-TEST(SwingModel, ImbalanceBoundHoldsAfterAnUnseenUnitTrip) {
-  for (const double deficit_mw : {-80.0, 40.0, 80.0, 100.0}) {
-    const double bound_mw = bound_unseen_trip_mw(deficit_mw);
-    EXPECT_LE(bound_mw, std::max(deficit_mw, 0.0));
-    EXPECT_GE(bound_mw, std::max(0.6 * deficit_mw, 0.0));
-  }
-}
-
-TEST(SwingModel, ImbalanceBoundExceedsTheLargestUnitIfNoTimeIsLeftForAFurtherRound) {
-  const double bound_mw = bound_unseen_trip_mw(170);
-  EXPECT_LE(bound_mw, 170);
-  EXPECT_GE(bound_mw, 0.6 * 170);
-}
-
 TEST(SwingModel, RecoveryRoundsReachTheSteadyBandWithoutOverShedding) {
   for (const double deficit_mw : {5.0, 50.0, 100.0}) {
     SingleMass grid;

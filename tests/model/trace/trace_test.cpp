@@ -31,12 +31,6 @@ TEST(Trace, RateOfFallIgnoresAPhaseJumpAndAMissingSample) {
   EXPECT_FALSE(trace.find_fall_hz_per_s(20, 60));
 }
 
-TEST(Baseline, ExtendsAStraightLine) {
-  const Baseline baseline = fit_baseline({10, 9, 8, 7, 6, 5, 4, 3, 2, 1}, 0.01);
-  EXPECT_NEAR(baseline.level, 10, 1e-9);
-  EXPECT_NEAR(baseline.slope, 1, 1e-9);
-}
-
 TEST(JumpDetector, MeasuresNoiseAndReportsAStepOnce) {
   for (const double noise : {0.001, 0.01}) {
     Random random(1);
