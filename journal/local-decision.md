@@ -110,6 +110,24 @@ in the same hours, so rows that are far apart do not isolate one change. A count
 
 The last row's `blackout` has retrained models, and the harness also required local action within 60%, which four of the eight missed with a right amount.
 
+### Whole studies on fresh seeds
+
+These ran at 461b16ed, with `zomara sweep`. Relief is for losses from 100 MW, and a broken run counts as never relieved. Sixty runs cannot show a rate of 1%, and the
+harness's 2% is the better estimate.
+
+| Profile | First seed | Wiring | Broken | Relief p50, p90 and maximum, ms |
+|---|---|---|---|---|
+| `blackout` | 781,000 | Full | 0 of 60 | 477, 480, 2,157 |
+| | | Basic | 0 of 60 | 479, 2,154, 4,265 |
+| `relief_blackout` | 782,000 | Full | 0 of 60 | 469, 479, 2,150 |
+| | | Basic | 1 of 60, a late recovery | 471, 2,147, never |
+| `splits` | 783,000 | Basic | 13 of 40 | |
+
+None was harmful. With basic wiring, a first step that relieves 90% with a tenth of the relays crashed would pass 110% with none crashed, so the rest waits for a top-up.
+
+The harness also took the network from other profiles. One of 240 `short_circuits` and one of 100 `splits` then collapsed where fixed stages do not, and two more splits
+passed a frequency limit that fixed stages keep. Nine of 270 faults with no loss opened a feeder. `zomara replay` gave the expected result for all 12 field cases, and opened on none of 32 recorded sags.
+
 ### What each mechanism does alone
 
 - **The swing belief.** With no shed, 1.2 times inertia times the fall, plus 0.75 of the load times the dip of one bus, gave 0.76 to 1.20 of a trip in 90% of
