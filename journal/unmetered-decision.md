@@ -107,3 +107,9 @@ substations will need that cached.
 - A bolted fault of over 200 ms at a large station, with a trip, can collapse the grid. Three of those four do with meters too.
 - Units of about one size at one bus are confused until telemetry arrives, and the stated error of the output omits that.
 - A small loss in the swing of a large trip can stay within the models' errors (`imitations` 70076).
+
+## A small trip at a clearing waits for frequency
+
+For 250 ms after a clearing, a trip needed no fall of frequency, since none could have been measured. After three sags, that shed 19 MW for a
+unit that was running. The exemption now applies only to an output whose loss would be urgent. In 172 fresh rig scenarios of `short_circuits` and
+`events_faults` with no meters, the same 5 broke and no relief quantile moved. Its gain was seen only in the `quiet` seed that showed it.

@@ -226,14 +226,15 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
   }
   const TripScore& best = get_score(mask);
   // No replay repairs the models after a series of faults, or while phasors recover slowly, so
-  // frequency must confirm them wherever it has had time to.
-  const bool is_plausible =
-      step.last_index - step.first_index > ShedSchedule::max_fault_count
-          ? has_frequency_fallen(step.before_index, best.output_mw / 2)
-          : step.kind != PowerStep::Kind::cleared ||
-                newest - step.last_index < ShedSchedule::max_fault_count / 2 ||
-                is_frequency_falling(best.output_mw) ||
-                has_frequency_fallen(step.before_index, best.output_mw);
+  // frequency must confirm them wherever it has had time to, or can wait.
+  const bool cannot_wait =
+      newest - step.last_index < ShedSchedule::max_fault_count / 2 &&
+      best.output_mw > swing_model_->get_inertia(newest) * schedule_.urgent_hz_per_s;
+  const bool is_plausible = step.last_index - step.first_index > ShedSchedule::max_fault_count
+                                ? has_frequency_fallen(step.before_index, best.output_mw / 2)
+                                : step.kind != PowerStep::Kind::cleared || cannot_wait ||
+                                      is_frequency_falling(best.output_mw) ||
+                                      has_frequency_fallen(step.before_index, best.output_mw);
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
     const unsigned bit = 1U << index;
     if ((mask & bit) != 0 && is_plausible &&
