@@ -112,8 +112,8 @@ The last row's `blackout` has retrained models, and the harness also required lo
 
 ### Whole studies on fresh seeds
 
-These ran at 461b16ed, with `zomara sweep`. Relief is for losses from 100 MW, and a broken run counts as never relieved. Sixty runs cannot show a rate of 1%, and the
-harness's 2% is the better estimate.
+These ran at 461b16ed, with `zomara sweep`. Relief is for losses from 100 MW, and a broken run counts as never relieved. Sixty runs cannot show a rate of 1%.
+On 150 fresh `blackout` seeds from 790,000, the harness broke 2 of 300 runs with full wiring and 9 of 300 with basic. Seven of the 11 over-shed a loss with no unit.
 
 | Profile | First seed | Wiring | Broken | Relief p50, p90 and maximum, ms |
 |---|---|---|---|---|
