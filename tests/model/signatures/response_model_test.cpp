@@ -20,7 +20,7 @@ TEST(ResponseModel, RoundTrips) {
 
 // Relays and concentrators cache their models on disk.
 TEST(ResponseModel, ReadsTheUnitsOfAModelWithSignaturesAndStepResponses) {
-  const auto encode_field = [](std::string key, const std::string& value) {
+  const auto encode_field = [](const std::string& key, const std::string& value) {
     return key + static_cast<char>(value.size()) + value;
   };
   ResponseModel model = make_synthetic_model();
