@@ -92,4 +92,4 @@ More traces get a cut, and sooner, but the cuts are smaller. That part is a regr
 
 Two held-out cases were first evaluated when the redesign was complete. Of their 490 traces, 21 had no cut in 1 s, and the
 largest first cut was 0.72. A second run, after the change for real sags, gave 22 and 0.72.
-[docs/estimator.md](../docs/estimator.md#an-independent-simulator) has the table.
+docs/estimator.md has the table.
