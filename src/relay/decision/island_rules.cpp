@@ -94,6 +94,11 @@ bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
   if (level_hz > options.maximum_hz - options.nominal_hz) {
     return true;
   }
+  // The concentrators see the same surplus, as after a drop of load, and have allowed for it.
+  if (summary.separated_substations().empty() && summary.round().has_unit() &&
+      summary.deviation_hz() > schedule.surplus_hz) {
+    return false;
+  }
   // A line fault raises every bus, so this also needs one that is low.
   if (reader.is_rising() &&
       (summary.deviation_hz() < 0 || !summary.separated_substations().empty())) {

@@ -88,6 +88,16 @@ TEST_F(SurplusRuleTest, FollowsALossThatInterruptsARise) {
   EXPECT_FALSE(refuses_round(60ms, -1));
 }
 
+TEST_F(SurplusRuleTest, FollowsAUnitTripAfterALoadDropThatEveryBusShows) {
+  append_ramp(1200ms, 0.3);
+  wire::IncidentSummary summary;
+  summary.set_deviation_hz(0.3F);
+  summary.mutable_round()->set_onset_ns(to_nanoseconds(to_sample_time(index) - 40ms));
+  EXPECT_TRUE(shows_surplus(trace, summary, {}));
+  summary.mutable_round()->set_unit(4);
+  EXPECT_FALSE(shows_surplus(trace, summary, {}));
+}
+
 TEST_F(SurplusRuleTest, FollowsACompletionInTheOvershootOfAShed) {
   append_ramp(500ms, -1);
   append_ramp(4s, 0.2);
