@@ -65,6 +65,7 @@ With no backup trip, a silent relay may have crashed, or may open by itself. To 
 | Near the minimum, the bound narrows from 2.5 standard deviations to 1, nothing is postponed, and late relays are replaced | `held-loss-with-cheapest-cut-off` 48.75 Hz, `relays-crash-during-hold` 48.34 Hz | Held |
 | Late relays with under 3% of the loss stay in the round even then | With 5% packet loss, one was skipped, which broke the order | No inversion |
 | Concentrators take turns after the first round | Rounds with different exclusions added up: `cut-off-relays-see-small-loss` 129% | Held |
+| A relay follows a round for a named unit if the summary shows the same surplus as its own bus | After a drop of load, some refused it: 3 inversions in 144 `events_faults` | None of those |
 
 ### The ledger and the frames
 
@@ -107,6 +108,8 @@ With no backup trip, a silent relay may have crashed, or may open by itself. To 
   added 95 MW to an exact shed, so it ends 3.5 s after a step. Half of the relieved load, or only the tolerance, prevented neither collapse.
 - **A shed for a voltage that sinks after generation has returned** was tried at three thresholds and two amounts. It prevented one of two
   collapses at one of those settings, so it was dropped.
+- **To credit half of the connected load in the first round's forecast of the nadir** did not stop the replacement in
+  `cut-off-relays-replaced-after-fault`, and was dropped. That forecast is cautious: the true nadir was 49.24 Hz, with 142% shed.
 
 ## Results
 
@@ -142,5 +145,7 @@ With full wiring, the other losses of the five `relief` profiles took at most 15
 - A loss inside several silent substations can be sized wrongly, because neither its flows nor their openings are measured.
 - With no backup trip, crashed relays hold their reservation for 1.9 s after a fault, which can leave too little margin for a second trip.
   To end it once frequency passes the level at which relays act would gain about 0.2 s, and was not tried.
+- A round that steps over stuck breakers uses the whole tolerance, so one of them that then opens passes it: 19.2 MW for 16.
+- A ramp of many small losses, or a held loss that cut-off relays shed first, can end at 110 to 111%.
 - Reports that are over 0.6 s late enter no frame, so with every relay that late no round comes in time.
 - The decision with no meters has [its own entry](unmetered-decision.md), as have [islands](rounds-for-each-island.md).
