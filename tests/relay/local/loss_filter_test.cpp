@@ -29,12 +29,12 @@ struct Disturbance {
 class BusBeliefs : public testing::Test {
  protected:
   void train_models(const ModelInputs& inputs) {
-    contents = build_response_models(grid, options, inputs, 2);
+    contents_ = build_response_models(grid, options_, inputs, 2);
   }
 
   /// Returns each substation's belief of the highest evidence at the end of a filter.
   std::vector<LossBelief> run_disturbance(const Disturbance& disturbance) {
-    if (contents.empty()) {
+    if (contents_.empty()) {
       train_models(make_model_inputs(grid));
     }
     Plant plant(
@@ -47,7 +47,7 @@ class BusBeliefs : public testing::Test {
     schedule_rounds(disturbance, plant);
     std::deque<Bus> buses;
     for (const Substation& substation : grid.substations) {
-      buses.push_back({BusMonitor(options), make_prior(substation.bus), substation.feeders[0]});
+      buses.push_back({BusMonitor(options_), make_prior(substation.bus), substation.feeders[0]});
     }
     while (plant.get_time() < event_time + disturbance.duration) {
       plant.advance_sample();
@@ -84,7 +84,7 @@ class BusBeliefs : public testing::Test {
 
   LossPrior make_prior(BusId bus) const {
     const wire::TableHeader header = make_steady_header(grid, output_mw, event_time);
-    LossPrior prior{.model = parse_response_model(contents[to_index(bus)]),
+    LossPrior prior{.model = parse_response_model(contents_[to_index(bus)]),
                     .load_mw = header.load_mw()};
     prior.units.apply_header(prior.model->grid, header);
     return prior;
@@ -108,10 +108,10 @@ class BusBeliefs : public testing::Test {
   }
 
   void add_sample(const Sample& sample, Bus& bus) const {
-    if (sample.voltage_pu < options.undervoltage_pu) {
+    if (sample.voltage_pu < options_.undervoltage_pu) {
       return bus.monitor.add_blocked_sample(to_sample_index(sample.time), sample.voltage_pu);
     }
-    bus.monitor.add_sample(to_sample_index(sample.time), sample.frequency_hz - options.nominal_hz,
+    bus.monitor.add_sample(to_sample_index(sample.time), sample.frequency_hz - options_.nominal_hz,
                            sample.voltage_pu);
     bus.tracker.add_sample(bus.monitor, to_sample_index(distant_past));
     bus.tracker.update_candidate(bus.monitor, [&](SampleIndex) { return bus.prior; });
@@ -121,8 +121,8 @@ class BusBeliefs : public testing::Test {
     }
   }
 
-  SystemOptions options;
-  std::vector<std::string> contents;
+  SystemOptions options_;
+  std::vector<std::string> contents_;
 };
 
 TEST_F(BusBeliefs, FollowAShedInThreeRounds) {
