@@ -60,6 +60,7 @@ These are on the guiding seeds, against the filter at that point of the work. Di
 | A damped oscillator as the swing, with line closings as events | Faults, false beliefs | 0.82% | 0.45% |
 | Swings that recover from a run of outliers, and the release of every fault | The same | 0.45% | 0.10% |
 | Whole feeders in rotation as the simulated shed | Prompt round, misses | 1.5% | 0.3% |
+| | The same, sizes off by over a fifth (G03 taken for G04) | 1.1% | 3.8% |
 | 64 draws for a unit | Trips, misses | 1.25% | 0.8% |
 | 64 draws for a region | No unit, sizes off by over 10% | 10.0% | 6.4% |
 | Factors at 85% of the trained ones | Trips, score | -0.134 | -0.120 |
@@ -90,7 +91,7 @@ G01 trips at peak with all 460 relays cut off:
 
 - **A drift that adapts to each track's errors** was meant to replace the release. It raised both misses and false beliefs.
 - **A second, wider copy of each unit** doubled the false beliefs, because faults had no such copy.
-- **A weak area's unit in two halves** cut the misses from 0.8% to 0.6%, for 56 KB and as many more false beliefs. It was not kept. G03 still passes for G04 at a fifth of the buses.
+- **A weak area's unit in two halves** cut the misses from 0.8% to 0.6%, for 56 KB, and raised the false beliefs from 0.20% to 0.26%. It was not kept. G03 still passes for G04 at a fifth of the buses.
 - **A source for each bus** gained nothing over 16 regions. The error of a size comes from voltage relief, which all buses share.
 - **Better faults** (64 draws in two halves, or only resistive angles) moved misses and false beliefs along one curve. A resistive fault and a small trip with its shed are one trace.
 - **A region's loss and its reversal is the best model of a purely resistive fault.** Making every reversal without a fault rare opened relays in two faults of 1 pu.
