@@ -109,6 +109,10 @@ endfunction()
 function(zomara_optimize_numerics name)
   target_compile_options(zomara_${name} PRIVATE $<$<CONFIG:Release>:-O3> -fno-math-errno
                                                 -ffp-contract=off)
+  # Eigen's expressions need inlining. With -Og, a sanitized study of cut-off relays takes minutes.
+  if(ZOMARA_SANITIZERS)
+    target_compile_options(zomara_${name} PRIVATE -O2)
+  endif()
   set_target_properties(zomara_${name} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 endfunction()
 
