@@ -149,3 +149,9 @@ With full wiring, the other losses of the five `relief` profiles took at most 15
 - A ramp of many small losses, or a held loss that cut-off relays shed first, can end at 110 to 111%.
 - Reports that are over 0.6 s late enter no frame, so with every relay that late no round comes in time.
 - The decision with no meters has [its own entry](unmetered-decision.md), as have [islands](rounds-for-each-island.md).
+
+## A series of small steps counts by its sum
+
+Steps 100 ms apart have a standard error of 3 MW each, so a third of a ramp's 8 MW steps were dropped as insignificant, and 74% was shed.
+Three or more close losses now count if their sum is significant. That restored `ramp-needs-recovery-shed`. In 200 fresh rig scenarios of
+`events` and `imitations` with no meters, the same 4 broke and no relief quantile moved.

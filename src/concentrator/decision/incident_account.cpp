@@ -11,6 +11,9 @@ using Phase = IncidentDeficit::Phase;
 /// A step within this many standard deviations of 0 may be an error of the balance.
 constexpr double significant_sigmas = 3;
 
+/// Two switchings of load can coincide.
+constexpr std::size_t min_series_count = 3;
+
 /// The longest dead time of an automatic recloser. A later return must have the drop's bus.
 constexpr int max_return_count = count_samples(15s);
 
@@ -43,6 +46,31 @@ double measure_earlier_mw(const DeficitEstimator& estimator, SampleIndex index) 
                     model.replay_governors(means)[(first + index) / 2 - means.get_oldest_index()];
   // Demand wanders by about half of the resolution.
   return std::max(0.0, mw - estimator.get_resolution_mw() / 2);
+}
+
+/// Close steps have few samples between them, so each is uncertain while their sum is not. Returns
+/// whether the step is one of a series of plain losses with a significant sum.
+bool is_in_significant_series(const DeficitEstimator& estimator, std::size_t step_index) {
+  const std::deque<PowerStep>& steps = estimator.get_steps();
+  const auto is_plain_loss = [](const PowerStep& step) {
+    return (step.kind == Kind::located || step.kind == Kind::unlocated) && !step.follows_fault &&
+           !step.has_trip && step.size.mean_mw > 0;
+  };
+  const auto continues_series = [&](std::size_t index) {
+    return index > 0 && index < steps.size() && is_plain_loss(steps[index - 1]) &&
+           is_plain_loss(steps[index]) &&
+           steps[index].first_index - steps[index - 1].first_index <= ShedSchedule::max_fault_count;
+  };
+  std::size_t first = step_index;
+  std::size_t end = step_index + 1;
+  while (continues_series(first)) {
+    --first;
+  }
+  while (continues_series(end)) {
+    ++end;
+  }
+  const PowerEstimate sum = estimator.sum_steps(first, end);
+  return end - first >= min_series_count && sum.mean_mw > significant_sigmas * sum.sigma_mw;
 }
 
 }  // namespace
@@ -109,7 +137,8 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   if (step.is_refuted && !release_indexes_.contains(step.first_index)) {
     return;
   }
-  const bool is_significant = std::abs(mw) > significant_sigmas * step.size.sigma_mw;
+  const bool is_significant = std::abs(mw) > significant_sigmas * step.size.sigma_mw ||
+                              is_in_significant_series(estimator, step_index);
   if (step.kind == Kind::unread && mw > 0 && tally.incident.phase == Phase::shedding) {
     const double uncut_mw = std::min(mw, tally.load_error_mw - tally.uncut_mw);
     tally.uncut_mw += uncut_mw;
