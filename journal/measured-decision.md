@@ -155,3 +155,9 @@ With full wiring, the other losses of the five `relief` profiles took at most 15
 Steps 100 ms apart have a standard error of 3 MW each, so a third of a ramp's 8 MW steps were dropped as insignificant, and 74% was shed.
 Three or more close losses now count if their sum is significant. That restored `ramp-needs-recovery-shed`. In 200 fresh rig scenarios of
 `events` and `imitations` with no meters, the same 4 broke and no relief quantile moved.
+
+## Late relays are replaced only if the rest of the cut is too little
+
+At a trip's first round, the forecast of frequency counted no shed, since none had been ordered. In a long fault it was then 0.09 Hz short of its margin, so
+73 MW of late relays were replaced, and opened too: 142%, and 51.8 Hz. The forecast for that choice now counts the load that the round opens anyway.
+The same study sheds 108%, with a nadir of 49.13 Hz against 49.24. My first guess was the reservation of silent relays, and changed nothing: these were late, not yet silent.

@@ -60,6 +60,16 @@ UnreadLoad sum_unread_load(std::span<const LedgerEntry> entries, std::optional<d
   return load;
 }
 
+/// The load that a cut leaves to relays that may not open it: the late and the reserved.
+double sum_uncertain_mw(std::span<const LedgerEntry> entries, std::optional<double> reach_mw) {
+  const CutProgress progress = sum_progress(entries, reach_mw);
+  double uncertain_mw = progress.possible_mw - progress.expected_mw;
+  for (const LedgerEntry& entry : entries) {
+    uncertain_mw += entry.state == FeederState::late ? std::max(entry.load_mw, 0.0F) : 0;
+  }
+  return uncertain_mw;
+}
+
 /// Adjacent ranks can share a cause of failure. Returns the load of the stuck breakers at the end
 /// of the cut, beyond the one that chance explains, because as much again may be stuck after them.
 double sum_stuck_run_mw(std::span<const LedgerEntry> entries) {
@@ -142,7 +152,11 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                                  may_postpone ? max_postponed_share * deficit_mw : 0) -
                       header.reserve_credit() * header.dependable_reserve_mw();
   // Packet loss makes a few relays late, and to exclude those breaks the order for no gain.
-  if (margin_hz <= 0) {
+  // Late relays may be cut off and open too, and the rest of the cut slows the fall without them.
+  if (margin_hz <= 0 &&
+      forecast_margin_hz(estimator, incident_,
+                         incident_.net.mean_mw - sum_uncertain_mw(entries, reservation.reach_mw),
+                         options_) <= 0) {
     request.max_late_mw = min_shortfall_share * deficit_mw;
   }
   // To replace relays that run is a certain over-shed, which justifies half of the safety margin.
