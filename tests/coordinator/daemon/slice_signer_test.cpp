@@ -1,6 +1,6 @@
 #include "coordinator/daemon/slice_signer.hpp"
 
-#include <semaphore>
+#include <future>
 
 #include <gmock/gmock.h>
 
@@ -10,13 +10,15 @@ namespace zomara {
 namespace {
 
 TEST(SliceSigner, SignsEachSliceOnceAndSkipsASupersededTable) {
-  std::counting_semaphore<> permits(0);
+  // The semaphore of libstdc++ 12 can miss a wake-up.
+  std::promise<void> release;
+  const std::future<void> released = release.get_future();
   std::atomic<int> call_count = 0;
   const WakeEvent event;
   SliceSigner signer(
       [&](std::string_view slice) {
         ++call_count;
-        permits.acquire();
+        released.wait();
         return "signed " + std::string(slice);
       },
       event);
@@ -29,7 +31,7 @@ TEST(SliceSigner, SignsEachSliceOnceAndSkipsASupersededTable) {
     EXPECT_EQ(outbox.size(), 1);
     EXPECT_TRUE(wait_until([&] { return call_count == 1; }));
   }
-  permits.release(10);
+  release.set_value();
   EXPECT_TRUE(wait_until([&] {
     signer.exchange_slices(outbox);
     return outbox.size() >= 5;
