@@ -1,5 +1,7 @@
 # What a relay may take from summaries after a split
 
+The [rounds for each island](rounds-for-each-island.md) supersede these rules, which remain for a split that the concentrators do not find.
+
 ## Problem
 
 Concentrators treat the grid as one machine. After a split they discarded a falling minority of buses as failed sensors and reported a
