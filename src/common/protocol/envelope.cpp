@@ -63,9 +63,15 @@ std::string_view consume_envelope(std::string_view& bytes) {
   return envelope;
 }
 
-std::optional<Role> get_claimed_role(std::string_view datagram) {
+OpenedEnvelope peek_envelope(std::string_view datagram) {
   const std::optional<Header> header = consume_struct<Header>(datagram);
-  return header ? std::optional(header->sender_role) : std::nullopt;
+  if (!header || datagram.size() < envelope_tag_size) {
+    return {EnvelopeStatus::truncated};
+  }
+  return {EnvelopeStatus::accepted,
+          {header->sender_role, header->sender_index},
+          datagram.substr(0, datagram.size() - envelope_tag_size),
+          to_grid_time(header->stamp_ns)};
 }
 
 BootId generate_boot_id() {

@@ -56,8 +56,8 @@ struct OpenedEnvelope {
 /// Removes the first of the concatenated envelopes in `bytes`, or all that remains of a cut one.
 std::string_view consume_envelope(std::string_view& bytes);
 
-/// The role in the header of `datagram`, not authenticated. It serves only fault injection.
-std::optional<Role> get_claimed_role(std::string_view datagram);
+/// Returns the sender and the payload of `datagram` without authenticating them, or `truncated`.
+OpenedEnvelope peek_envelope(std::string_view datagram);
 
 /// Reads the operating system's random source.
 BootId generate_boot_id();

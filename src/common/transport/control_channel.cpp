@@ -62,7 +62,8 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
   }
   const wire::Message* previous_message = nullptr;
   std::optional<Role> previous_role;
-  for (const OutgoingMessage& outgoing : outbox) {
+  const LinkLimits limits = get_links() != nullptr ? get_relay_impairment().link : LinkLimits();
+  const auto queue_message = [&](const OutgoingMessage& outgoing, Duration link_delay) {
     // Incomplete bundles for relays must not wait for the messages to servers that follow them.
     const Role role = outgoing.destination.role;
     if (std::exchange(previous_role, role) == Role::relay && role != Role::relay) {
@@ -74,11 +75,19 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
       ++message_number_;
     }
     const Delivery delivery = get_delivery(*outgoing.message);
-    if (delivery == Delivery::broadcast) {
+    // Each injected link has its own delay, so substations cannot share a broadcast then.
+    if (delivery == Delivery::broadcast && !limits.is_active()) {
       queue_broadcast(now, outgoing.destination);
     } else {
       queue_payload(now, outgoing.destination, serialized_message_,
-                    delivery == Delivery::deferrable);
+                    delivery == Delivery::deferrable, link_delay);
+    }
+  };
+  if (limits.is_active()) {
+    get_links()->transmit_messages(now.grid, limits, {Role::concentrator}, outbox, queue_message);
+  } else {
+    for (const OutgoingMessage& outgoing : outbox) {
+      queue_message(outgoing, {});
     }
   }
   flush_payloads(now);

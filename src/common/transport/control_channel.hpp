@@ -37,6 +37,7 @@ class ControlChannel : private SecureChannel {
   using SecureChannel::get_received_stamp;
   using SecureChannel::receive_payloads;
   using SecureChannel::set_bypass;
+  using SecureChannel::set_links;
 
  private:
   struct BroadcastHost {

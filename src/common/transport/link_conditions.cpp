@@ -22,6 +22,11 @@ struct LinkConditionsLayout {
   /// By node index, then role. A deployment with `Role::devices` has no fault injection.
   std::array<std::array<std::atomic<std::uint8_t>, to_index(Role::devices)>, max_feeder_count>
       isolation_flags;
+  // Earlier releases map the file up to here.
+  std::atomic<double> link_kbit_s;
+  std::atomic<double> link_queue_ms;
+  std::atomic<double> link_loss_percent;
+  std::atomic<double> link_burst_ms;
 };
 
 namespace {
@@ -64,8 +69,12 @@ Impairment LinkConditions::get_impairment() const {
   if (!layout_) {
     return {};
   }
-  return {layout_->loss_probability, layout_->duplicate_probability,
-          Duration(layout_->delay_ns.load()), Duration(layout_->jitter_ns.load())};
+  return {layout_->loss_probability,
+          layout_->duplicate_probability,
+          Duration(layout_->delay_ns.load()),
+          Duration(layout_->jitter_ns.load()),
+          {layout_->link_kbit_s, layout_->link_queue_ms, layout_->link_loss_percent,
+           layout_->link_burst_ms}};
 }
 
 double LinkConditions::get_storm_factor() const {
@@ -93,6 +102,10 @@ void LinkConditionsWriter::set_impairment(const Impairment& impairment) {
   layout_->duplicate_probability = impairment.duplicate_probability;
   layout_->delay_ns = impairment.delay.count();
   layout_->jitter_ns = impairment.jitter.count();
+  layout_->link_kbit_s = impairment.link.kbit_s;
+  layout_->link_queue_ms = impairment.link.queue_ms;
+  layout_->link_loss_percent = impairment.link.loss_percent;
+  layout_->link_burst_ms = impairment.link.burst_ms;
 }
 
 void LinkConditionsWriter::set_storm_factor(double factor) { layout_->storm_factor = factor; }

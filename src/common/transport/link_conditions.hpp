@@ -6,6 +6,7 @@
 
 #include "common/config/node_config.hpp"
 #include "common/core/ids.hpp"
+#include "common/core/link_traffic.hpp"
 #include "common/core/time.hpp"
 
 namespace zomara {
@@ -24,6 +25,7 @@ struct Impairment {
   double duplicate_probability = 0;
   Duration delay{};
   Duration jitter{};  ///< A uniform draw from 0 to `jitter` is added to `delay`.
+  LinkLimits link;
 
   bool operator==(const Impairment&) const = default;
 };

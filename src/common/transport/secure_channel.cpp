@@ -41,7 +41,7 @@ void SecureChannel::apply_config_update() {
 }
 
 void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view payload,
-                                  bool is_deferrable) {
+                                  bool is_deferrable, Duration link_delay) {
   apply_config_update();
   std::array<char, max_datagram_size> buffer;
   const std::size_t size = payload.size() + envelope_overhead;
@@ -54,7 +54,8 @@ void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view 
     return;
   }
   const RoutedEnvelope envelope{destination, {buffer.data(), size}, is_deferrable};
-  const Impairment impairment = get_relay_impairment();
+  Impairment impairment = get_relay_impairment();
+  impairment.delay += link_delay;
   if (impairment != Impairment{} && destination.role == Role::relay) {
     outbound_link_.add_datagram(now.monotonic, impairment, destination, envelope.bytes);
   } else if (impairment.delay > 0s && destination.role == Role::bus) {
@@ -83,10 +84,7 @@ bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
       while (!datagram.empty()) {
         deliver_datagram(now, consume_envelope(datagram), handle_payload);
       }
-    } else if (is_impaired && (get_claimed_role(datagram) == Role::relay ||
-                               get_claimed_role(datagram) == Role::meter)) {
-      inbound_link_.add_datagram(now.monotonic, impairment, self_, datagram);
-    } else {
+    } else if (!is_impaired || !impair_inbound(now, impairment, datagram)) {
       deliver_datagram(now, datagram, handle_payload);
     }
   };
@@ -95,6 +93,32 @@ bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
     deliver_datagram(now, datagram, handle_payload);
   });
   return has_more;
+}
+
+bool SecureChannel::impair_inbound(Now now, Impairment impairment, std::string_view datagram) {
+  const OpenedEnvelope envelope = peek_envelope(datagram);
+  if (envelope.status != EnvelopeStatus::accepted ||
+      (envelope.sender.role != Role::relay && envelope.sender.role != Role::meter)) {
+    return false;
+  }
+  const auto substation = links_ != nullptr && impairment.link.is_active()
+                              ? links_->find_substation(envelope.sender)
+                              : std::nullopt;
+  if (substation) {
+    wire::Message message;
+    const TrafficKind kind =
+        channel_ == Channel::control && message.ParseFromString(std::string(envelope.payload))
+            ? get_traffic_kind(message.body_case())
+            : TrafficKind::report;
+    const std::optional<Duration> link_delay = links_->transmit_datagram(
+        now.grid, impairment.link, *substation, LinkDirection::up, kind, datagram.size());
+    if (!link_delay) {
+      return true;
+    }
+    impairment.delay += *link_delay;
+  }
+  inbound_link_.add_datagram(now.monotonic, impairment, self_, datagram);
+  return true;
 }
 
 MonotonicTime SecureChannel::get_next_release_time() const {

@@ -9,6 +9,7 @@
 #include "common/transport/impaired_link.hpp"
 #include "common/transport/link_conditions.hpp"
 #include "common/transport/routed_socket.hpp"
+#include "common/transport/substation_links.hpp"
 
 namespace zomara {
 
@@ -30,13 +31,16 @@ class SecureChannel {
     bypass_ = std::move(bypass);
   }
 
+  /// For a concentrator: the links that injected limits apply to. They must outlive the channel.
+  void set_links(SubstationLinks* links) { links_ = links; }
+
   /// For a node that opens the channel with `GridTime::max()` because it has no clock yet.
   void set_start_time(GridTime start_time) { authenticator_.set_start_time(start_time); }
 
   /// `payload` has at most `max_message_size` bytes. It leaves no later than the next
   /// `flush_payloads`.
   void queue_payload(Now now, NodeId destination, std::string_view payload,
-                     bool is_deferrable = false);
+                     bool is_deferrable = false, Duration link_delay = {});
   void flush_payloads(Now now);
 
   /// Receives one batch. Returns true if more may be waiting.
@@ -57,17 +61,23 @@ class SecureChannel {
 
   const ChannelCounters& get_counters() const { return counters_; }
 
+ protected:
+  Impairment get_relay_impairment() const;
+  SubstationLinks* get_links() const { return links_; }
+
  private:
   void set_keys(const NodeConfig& config);
   void apply_config_update();
   Isolation get_isolation() const;
-  Impairment get_relay_impairment() const;
+  /// Returns false if `datagram` is from a node that has no wide-area link.
+  bool impair_inbound(Now now, Impairment impairment, std::string_view datagram);
 
   NodeId self_;
   Channel channel_;
   ConfigSubscription config_updates_;
   std::vector<std::uint8_t> lane_by_feeder_;
   std::function<bool(const RoutedEnvelope&)> bypass_;
+  SubstationLinks* links_ = nullptr;
   GridTime received_stamp_;
   ChannelCounters counters_;
   Authenticator authenticator_;

@@ -43,7 +43,13 @@ class ConcentratorDaemon {
             {grid,
              list_served_substations(grid, config.self.id, config.server_counts.concentrator_count),
              config.options.nominal_hz},
-            config.self.get_endpoint(phasor_port_offset)) {}
+            config.self.get_endpoint(phasor_port_offset)) {
+    if (config.has_fault_injection) {
+      links_.emplace(grid, config.runtime_directory);
+      control_.set_links(&*links_);
+      reports_.set_links(&*links_);
+    }
+  }
 
   void run_loop() {
     const std::jthread report_thread(
@@ -139,6 +145,7 @@ class ConcentratorDaemon {
   CacheDirectory cache_;
   Concentrator concentrator_;
   ExcursionRecord excursions_{config_.runtime_directory};
+  std::optional<SubstationLinks> links_;
   ControlChannel control_;
   BurstPacer summary_pacer_{wire::Message::kFleetSummary};
   ReportReceiver reports_;

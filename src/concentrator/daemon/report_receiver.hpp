@@ -32,6 +32,8 @@ class ReportReceiver {
   /// In a disturbance a round waits for the reports, so the thread pauses for less time.
   void record_disturbance(MonotonicTime now) { disturbance_time_ = now; }
 
+  void set_links(SubstationLinks* links) { channel_.set_links(links); }
+
   void take_batch(ReportBatch& batch);
 
   const ChannelCounters& get_counters() const { return channel_.get_counters(); }

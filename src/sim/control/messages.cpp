@@ -69,8 +69,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotDisks, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlNode, time, node, operation, disk, is_inbound_lost,
                                    is_outbound_lost, fault_index, is_fault_start)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkLimits, kbit_s, queue_ms, loss_percent, burst_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetNetworkConditions, loss_percent, duplicate_percent, delay_ms,
-                                   jitter_ms)
+                                   jitter_ms, link)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetStormFactor, factor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectFaults, actions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartRun, plant_settings)

@@ -68,7 +68,7 @@ void FaultInjector::submit_action(const ControlNode& action) {
 void FaultInjector::submit_action(const SetNetworkConditions& action) {
   links_.set_impairment({action.loss_percent / 100, action.duplicate_percent / 100,
                          from_seconds(action.delay_ms / 1000),
-                         from_seconds(action.jitter_ms / 1000)});
+                         from_seconds(action.jitter_ms / 1000), action.link});
 }
 
 void FaultInjector::submit_action(const SetStormFactor& action) {

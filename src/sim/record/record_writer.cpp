@@ -130,6 +130,15 @@ void append_log(std::string& text, const RunRecord& record, const Grid& grid) {
   }
 }
 
+void append_traffic(std::string& text, const RunRecord& record, const Grid& grid) {
+  for (const TrafficRow& row : record.traffic) {
+    append_row(text, quote_cell(grid[row.substation].name),
+               link_direction_names.at(to_index(row.direction)),
+               traffic_kind_names.at(to_index(row.kind)), row.byte_count, row.dropped_byte_count,
+               row.max_delay_s);
+  }
+}
+
 nlohmann::ordered_json list_feeder_names(const std::vector<FeederId>& feeders, const Grid& grid) {
   auto names = nlohmann::ordered_json::array();
   for (const FeederId feeder : feeders) {
@@ -174,7 +183,7 @@ struct RecordFile {
   void (*append_rows)(std::string& text, const RunRecord& record, const Grid& grid);
 };
 
-constexpr std::array<RecordFile, 12> record_files = {{
+constexpr std::array<RecordFile, 13> record_files = {{
     {"frequency.csv", "time_s,coi_hz,min_hz,max_hz,capacity_mw,headroom_mw\n", append_frequency},
     {"losses.csv", "time_s,source,mw\n", append_losses},
     {"breakers.csv",
@@ -194,6 +203,7 @@ constexpr std::array<RecordFile, 12> record_files = {{
      "feeder,operation_count,committed_s,estimate_mw,rule,unit,bound_mw,rank,preceding_mw,"
      "unavailable_mw\n",
      append_log},
+    {"traffic.csv", "substation,direction,kind,bytes,dropped_bytes,max_delay_s\n", append_traffic},
     {"client.jsonl", "", append_client},
 }};
 

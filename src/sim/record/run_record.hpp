@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/core/ids.hpp"
+#include "common/core/link_traffic.hpp"
 #include "common/core/process_bus.hpp"
 #include "common/core/reported_reason.hpp"
 
@@ -149,7 +150,8 @@ struct RunRecord {
   std::vector<CommandRow> commands;
   std::vector<IslandRow> islands;  ///< In time order. Before the first, the grid is one island.
   std::vector<IslandFrequencyRow> island_frequency;  ///< Every 20 ms while there are several.
-  double plant_start_s = 0;  ///< Before time 0. Only a study sets it, and no file holds it.
+  std::vector<TrafficRow> traffic;  ///< While links had limits. No verdict reads it.
+  double plant_start_s = 0;         ///< Before time 0. Only a study sets it, and no file holds it.
 };
 
 }  // namespace zomara

@@ -44,6 +44,7 @@ struct SetNetworkConditions {
   double duplicate_percent = 0;
   double delay_ms = 0;
   double jitter_ms = 0;
+  LinkLimits link;
 };
 
 struct SetStormFactor {

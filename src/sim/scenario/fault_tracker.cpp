@@ -4,6 +4,20 @@
 #include <utility>
 
 namespace zomara {
+namespace {
+
+/// Keeps the stricter of each limit.
+void merge_limits(const LinkLimits& limits, LinkLimits& merged) {
+  for (double LinkLimits::*key : {&LinkLimits::kbit_s, &LinkLimits::queue_ms}) {
+    if (merged.*key == 0 || (limits.*key > 0 && limits.*key < merged.*key)) {
+      merged.*key = limits.*key;
+    }
+  }
+  merged.loss_percent = std::max(merged.loss_percent, limits.loss_percent);
+  merged.burst_ms = std::max(merged.burst_ms, limits.burst_ms);
+}
+
+}  // namespace
 
 void FaultTracker::update_node(const ScenarioEvent& event, ControlNode action,
                                ExecutorOutput& output) {
@@ -58,6 +72,7 @@ void FaultTracker::update_network(const ScenarioEvent& event, bool is_start,
     network.duplicate_percent = std::max(network.duplicate_percent, active->duplicate_percent);
     network.delay_ms = std::max(network.delay_ms, active->delay_ms);
     network.jitter_ms = std::max(network.jitter_ms, active->jitter_ms);
+    merge_limits(active->link, network.link);
     storm.factor = std::max(storm.factor, active->factor);
   }
   if (event.type == EventType::network) {

@@ -75,6 +75,7 @@ struct ScenarioEvent {
   double duplicate_percent = 0;
   double delay_ms = 0;
   double jitter_ms = 0;
+  LinkLimits link;  ///< The keys that start with `link_`.
   double continuity_price = 0;
   double magnitude = 0;
   FaultPhases phases = FaultPhases::three_phase;

@@ -144,6 +144,10 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       visitor.visit_optional_number("duplicate_percent", event.duplicate_percent, percent);
       visitor.visit_optional_number("delay_ms", event.delay_ms, delay_ms);
       visitor.visit_optional_number("jitter_ms", event.jitter_ms, delay_ms);
+      visitor.visit_optional_number("link_kbit_s", event.link.kbit_s, NumberRange{1, 1e8});
+      visitor.visit_optional_number("link_queue_ms", event.link.queue_ms, NumberRange{1, 10'000});
+      visitor.visit_optional_number("link_loss_percent", event.link.loss_percent, percent);
+      visitor.visit_optional_number("link_burst_ms", event.link.burst_ms, delay_ms);
       visitor.visit_fault_duration();
       break;
     case EventType::report_storm:

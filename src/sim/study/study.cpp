@@ -53,6 +53,7 @@ class Study {
     RunRecord record = executor_.get_record();
     record.plant_start_s =
         to_seconds(environment_.start_time - executor_.get_progress().time_zero.value());
+    record.traffic = environment_.network.list_traffic();
     return record;
   }
 

@@ -14,10 +14,11 @@ class VirtualConcentrator : public VirtualNode {
 
   /// The report stands for `Environment::storm_factor` identical datagrams.
   void send_report(const Report& report) {
-    environment_.network.impair_datagram(
-        to_node(report.feeder), get_id(), 0, [&](Duration injected_delay) {
-          reports_in_flight_.push_item(network_latency.maximum + injected_delay, report);
-        });
+    environment_.network.send_envelope(to_node(report.feeder), get_id(), 0, TrafficKind::report,
+                                       encoded_report_size, [&](Duration injected_delay) {
+                                         reports_in_flight_.push_item(
+                                             network_latency.maximum + injected_delay, report);
+                                       });
   }
 
   void snapshot_disk() override { disk_snapshot_ = disk_; }

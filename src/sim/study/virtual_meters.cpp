@@ -68,9 +68,9 @@ void VirtualMeters::deliver_samples(GridTime time, const std::vector<UnitSample>
     if (is_link_up(index)) {
       const Duration latency = network_latency.draw_latency(random_);
       for (const OutgoingMessage& outgoing : outbox_) {
-        environment_.network.impair_datagram(
+        environment_.network.send_envelope(
             {Role::meter, index}, outgoing.destination, outgoing.message->body_case(),
-            [&](Duration injected_delay) {
+            TrafficKind::meter, outgoing.message->ByteSizeLong(), [&](Duration injected_delay) {
               datagrams_.push_item(latency + injected_delay, {{Role::meter, index}, outgoing});
             });
       }

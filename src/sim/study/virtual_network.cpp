@@ -19,8 +19,12 @@ void check_message_size(NodeId sender, const wire::Message& message) {
 
 }  // namespace
 
-VirtualNetwork::VirtualNetwork(Scheduler& scheduler, RandomStreams& streams)
-    : streams_(streams), datagrams_(scheduler, [](std::vector<Datagram>& batch) {
+VirtualNetwork::VirtualNetwork(Scheduler& scheduler, RandomStreams& streams, const Grid& grid,
+                               std::uint64_t seed)
+    : scheduler_(scheduler),
+      streams_(streams),
+      links_(grid, seed),
+      datagrams_(scheduler, [](std::vector<Datagram>& batch) {
         for (const Datagram& datagram : batch) {
           datagram.receiver->receive_message(datagram.sender, datagram.message);
         }
@@ -33,7 +37,7 @@ void VirtualNetwork::attach_node(VirtualNode& node) {
 void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
   const wire::Message* previous_message = nullptr;
   Duration latency{};
-  for (const OutgoingMessage& outgoing : outbox) {
+  const auto send_message = [&](const OutgoingMessage& outgoing, Duration link_delay) {
     const int message_type = outgoing.message->body_case();
     if (outgoing.message.get() != previous_message) {
       previous_message = outgoing.message.get();
@@ -44,12 +48,20 @@ void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
     const NodeId destination = outgoing.destination;
     VirtualNode* receiver = nodes_.at(to_index(destination.role)).at(destination.index);
     const auto deliver = [&](Duration injected_delay) {
-      datagrams_.push_item(latency + injected_delay, {sender, receiver, outgoing.message});
+      datagrams_.push_item(latency + link_delay + injected_delay,
+                           {sender, receiver, outgoing.message});
     };
     if (sender.role == Role::relay || destination.role == Role::relay) {
       impair_datagram(sender, destination, message_type, deliver);
     } else {
       deliver({});
+    }
+  };
+  if (conditions_.link.is_active()) {
+    links_.transmit_messages(scheduler_.get_time(), conditions_.link, sender, outbox, send_message);
+  } else {
+    for (const OutgoingMessage& outgoing : outbox) {
+      send_message(outgoing, {});
     }
   }
   outbox.clear();

@@ -3,7 +3,9 @@
 #include <array>
 #include <vector>
 
+#include "common/protocol/envelope.hpp"
 #include "common/protocol/outbox.hpp"
+#include "common/transport/substation_links.hpp"
 #include "sim/scenario/actions.hpp"
 #include "sim/study/delay_queue.hpp"
 #include "sim/study/latency.hpp"
@@ -16,7 +18,8 @@ class VirtualNode;
 /// The wide-area network. It passes parsed messages, with no serialization or authentication.
 class VirtualNetwork {
  public:
-  VirtualNetwork(Scheduler& scheduler, RandomStreams& streams);
+  VirtualNetwork(Scheduler& scheduler, RandomStreams& streams, const Grid& grid,
+                 std::uint64_t seed);
 
   /// Nodes of one role attach in index order.
   void attach_node(VirtualNode& node);
@@ -26,7 +29,25 @@ class VirtualNetwork {
   /// Sends and clears `outbox`. Throws `std::logic_error` for a message above `max_message_size`.
   void send_messages(NodeId sender, Outbox& outbox);
 
-  /// Calls `deliver(delay)` for each copy that arrives of a datagram to or from a relay.
+  /// Calls `deliver(delay)` for each copy that arrives of an envelope from a relay or a meter.
+  template <typename Function>
+  void send_envelope(NodeId sender, NodeId receiver, int message_type, TrafficKind kind,
+                     std::size_t payload_size, Function&& deliver) {
+    const std::optional<SubstationId> substation = links_.find_substation(sender);
+    const std::optional<Duration> link_delay =
+        substation
+            ? links_.transmit_datagram(scheduler_.get_time(), conditions_.link, *substation,
+                                       LinkDirection::up, kind, envelope_overhead + payload_size)
+            : Duration{};
+    if (link_delay) {
+      impair_datagram(sender, receiver, message_type,
+                      [&](Duration injected_delay) { deliver(*link_delay + injected_delay); });
+    }
+  }
+
+  std::vector<TrafficRow> list_traffic() const { return links_.list_traffic(); }
+
+ private:
   template <typename Function>
   void impair_datagram(NodeId sender, NodeId receiver, int message_type, Function&& deliver) {
     const StreamKey link{StreamKind::link_impairment, sender, receiver, message_type};
@@ -39,7 +60,6 @@ class VirtualNetwork {
     }
   }
 
- private:
   struct Datagram {
     NodeId sender;
     VirtualNode* receiver = nullptr;
@@ -57,7 +77,9 @@ class VirtualNetwork {
     return Duration(static_cast<std::int64_t>((conditions_.delay_ms + jitter_ms) * 1e6));
   }
 
+  Scheduler& scheduler_;
   RandomStreams& streams_;
+  SubstationLinks links_;
   SetNetworkConditions conditions_;
   std::array<std::vector<VirtualNode*>, 3> nodes_;  ///< By role, then index.
   DelayQueue<Datagram> datagrams_;

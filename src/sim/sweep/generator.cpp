@@ -14,6 +14,7 @@
 #include "sim/sweep/events_profile.hpp"
 #include "sim/sweep/fault_draws.hpp"
 #include "sim/sweep/imitations_profile.hpp"
+#include "sim/sweep/links_profile.hpp"
 #include "sim/sweep/measurement_draws.hpp"
 #include "sim/sweep/plant_draws.hpp"
 #include "sim/sweep/scripted_profile.hpp"
@@ -314,6 +315,10 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_short_circuits(draft);
     case Profile::splits:
       return draw_splits(draft);
+    case Profile::links:
+      return draw_links(draft, 256);
+    case Profile::links_slow:
+      return draw_links(draft, 64);
     default:
       return draw_relief(draft, profile);
   }

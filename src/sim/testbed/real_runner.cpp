@@ -17,6 +17,7 @@
 #include "common/http/client.hpp"
 #include "common/input/files.hpp"
 #include "common/transport/scheduling.hpp"
+#include "common/transport/substation_links.hpp"
 #include "sim/record/record_writer.hpp"
 #include "sim/simulator/external_dynamics.hpp"
 #include "sim/testbed/store_monitor.hpp"
@@ -66,6 +67,7 @@ class RealRunner {
       : testbed_(testbed),
         access_(testbed.get_access()),
         clock_(access_.host.runtime_directory),
+        links_(*scenario.grid, access_.host.runtime_directory),
         store_(access_.plant_config),
         executor_(scenario, {.operator_token = access_.api.token,
                              .find_leader =
@@ -110,6 +112,7 @@ class RealRunner {
     }
     completions_.poll();
     run_.record = executor_.get_record();
+    run_.record.traffic = links_.list_traffic();
     return std::move(run_);
   }
 
@@ -288,6 +291,7 @@ class RealRunner {
   const Testbed& testbed_;
   const ClusterAccess& access_;
   HostClock clock_;
+  SubstationLinks links_;
   StoreMonitor store_;
   ScenarioExecutor executor_;
   ExecutorOutput output_;
