@@ -19,6 +19,20 @@ void install_coverage(CLI::App& app, int& exit_code) {
       });
 }
 
+void install_what_if(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "what-if", "Simulate a trip of units and lines; nothing changes");
+  builder.add_feeders("--units", "units", "The units that trip")->type_name("UNIT");
+  builder.add_feeders("--lines", "lines", "The lines that trip with them")->type_name("LINE");
+  builder.add_field<std::string>("--dispatch", "dispatch",
+                                 "Start from this dispatch, not from the live state");
+  builder.command.footer("Exit status: 0 if covered, 1 if not, 2 for bad input or no answer.");
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    const Json result = session.get_client().post_json("/what-if", arguments.body);
+    session.print_response(result, format_what_if);
+    return result.at("state") == "covered";
+  });
+}
+
 void install_table(CLI::App& app, int& exit_code) {
   CommandBuilder builder(app, "table", "Show the shed table in rank order");
   builder.command.add_option("search,--search", builder.arguments->name,
@@ -264,9 +278,9 @@ void install_archive(CLI::App& app, int& exit_code) {
 
 void install_operator_commands(CLI::App& app, int& exit_code) {
   for (const CommandInstaller install :
-       {install_status, install_coverage, install_table, install_history, install_log,
-        install_incidents, install_alarms, install_settings, install_shed, install_restore,
-        install_abort, install_tag, install_field_check, install_archive}) {
+       {install_status, install_coverage, install_what_if, install_table, install_history,
+        install_log, install_incidents, install_alarms, install_settings, install_shed,
+        install_restore, install_abort, install_tag, install_field_check, install_archive}) {
     install(app, exit_code);
   }
   install_listing(app, exit_code, "alarm-history", "/alarms/history",

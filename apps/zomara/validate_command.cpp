@@ -2,10 +2,10 @@
 #include <nlohmann/json.hpp>
 
 #include "command.hpp"
+#include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
-#include "coordinator/node/coverage.hpp"
-#include "model/ac/system.hpp"
+#include "ops/assessment/assessment.hpp"
 
 namespace zomara {
 namespace {
@@ -13,6 +13,7 @@ namespace {
 struct ValidateArguments {
   std::string grid_directory;
   std::string settings_path;
+  std::string output_path;
   bool prints_json = false;
 };
 
@@ -44,30 +45,48 @@ GridReport summarize_grid(const Grid& grid) {
            {"sheddable_mw", sheddable_mw}}};
 }
 
-void add_coverage_row(const std::string& dispatch_name, const std::string& unit_name,
-                      const UnitCoverage& row, GridReport& report) {
-  report.text += fmt::format("{:<10} {:<10} {:8.1f}  {:8.1f}  {:7}  {:9}  {:8.2f}  {}\n",
-                             dispatch_name, unit_name, row.output_mw, row.shed_mw, row.feeder_count,
-                             row.customer_count, row.nadir_hz, row.is_covered ? "yes" : "NO");
-  report.document["coverage"].push_back({{"dispatch", dispatch_name},
-                                         {"unit", unit_name},
-                                         {"output_mw", row.output_mw},
-                                         {"shed_mw", row.shed_mw},
-                                         {"feeder_count", row.feeder_count},
-                                         {"customer_count", row.customer_count},
-                                         {"nadir_hz", row.nadir_hz},
-                                         {"covered", row.is_covered}});
+/// Returns the JSON fields that all kinds of contingency have.
+nlohmann::ordered_json add_text_row(const Grid& grid, const std::string& dispatch_name,
+                                    const Coverage& row, GridReport& report) {
+  const PlannedCut& cut = row.cut;
+  const double nadir_hz = row.nadir_hz.value_or(NAN);
+  const double peak_hz = row.outcome ? row.outcome->peak_hz : NAN;
+  report.text +=
+      fmt::format("{:<10} {:<16} {:8.1f}  {:8.1f}  {:7}  {:9}  {:8.2f}  {:7.2f}  {}\n",
+                  dispatch_name, describe_contingency(grid, row.contingency), cut.deficit_mw,
+                  cut.shed_mw, cut.rank_indexes.size(), cut.customer_count, nadir_hz, peak_hz,
+                  row.is_covered() ? "yes" : "NO: " + row.describe_failure());
+  return {{"dispatch", dispatch_name},
+          {"shed_mw", cut.shed_mw},
+          {"feeder_count", cut.rank_indexes.size()},
+          {"customer_count", cut.customer_count},
+          {"nadir_hz", nadir_hz},
+          {"peak_hz", peak_hz},
+          {"covered", row.is_covered()}};
 }
 
-void check_steady_states(const Grid& grid, double nominal_hz) {
-  const AcParameters parameters = make_typical_ac_parameters(grid, nominal_hz);
-  for (const Dispatch& dispatch : grid.dispatches) {
-    try {
-      const AcSystem system(parameters, make_operating_point(grid, dispatch));
-    } catch (const PowerFlowError& error) {
-      throw InputError("dispatch.csv: dispatch \"{}\": {}", dispatch.name, error.what());
+void add_assessment(const Grid& grid, const Assessment& assessment, GridReport& report) {
+  report.text +=
+      "dispatch   loss of           loss MW   shed MW  feeders  customers  nadir Hz  peak Hz  "
+      "covered\n";
+  report.document["coverage"] = report.document["contingencies"] = nlohmann::ordered_json::array();
+  for (const DispatchAssessment& dispatch : assessment.dispatches) {
+    for (const UnitCoverage& row : dispatch.units) {
+      nlohmann::ordered_json entry = add_text_row(grid, dispatch.name, row, report);
+      entry.update({{"unit", grid[row.unit].name}, {"output_mw", row.output_mw}});
+      report.document["coverage"].push_back(std::move(entry));
+    }
+    for (const Coverage& row : dispatch.stations_and_lines) {
+      nlohmann::ordered_json entry = add_text_row(grid, dispatch.name, row, report);
+      entry.update({{"name", describe_contingency(grid, row.contingency)},
+                    {"deficit_mw", row.cut.deficit_mw}});
+      report.document["contingencies"].push_back(std::move(entry));
     }
   }
+  report.text += fmt::format(
+      "\nWhole stations and splitting lines that are not covered: {}\n"
+      "The files are valid. Unit trips that are not covered: {}",
+      assessment.uncovered_other_count, assessment.uncovered_unit_count);
 }
 
 int validate_grid(const ValidateArguments& arguments) {
@@ -76,34 +95,43 @@ int validate_grid(const ValidateArguments& arguments) {
       arguments.settings_path.empty()
           ? make_default_options(read_grid_nominal_hz(arguments.grid_directory))
           : read_system_options(TomlTable::load(arguments.settings_path));
-  check_steady_states(grid, options.nominal_hz);
-  GridReport report = summarize_grid(grid);
-  report.text +=
-      "dispatch   unit        loss MW   shed MW  feeders  customers  nadir Hz  covered\n";
-  std::size_t uncovered_count = 0;
-  for (const Dispatch& dispatch : grid.dispatches) {
-    for (const UnitCoverage& row : compute_coverage(grid, options, dispatch)) {
-      uncovered_count += row.is_covered ? 0 : 1;
-      add_coverage_row(dispatch.name, grid[row.unit].name, row, report);
-    }
+  const Assessment assessment = assess_grid(grid, options);
+  if (arguments.output_path.empty()) {
+    GridReport report = summarize_grid(grid);
+    add_assessment(grid, assessment, report);
+    fmt::print("{}\n", arguments.prints_json ? report.document.dump(2) : report.text);
+  } else {
+    const std::string name =
+        arguments.grid_directory.empty() ? "the built-in grid" : arguments.grid_directory;
+    write_file(arguments.output_path, format_assessment(grid, options, name, assessment));
+    fmt::print("Wrote {}. Unit trips that are not covered: {}\n", arguments.output_path,
+               assessment.uncovered_unit_count);
   }
-  report.text +=
-      fmt::format("\nThe files are valid. Unit trips that are not covered: {}", uncovered_count);
-  fmt::print("{}\n", arguments.prints_json ? report.document.dump(2) : report.text);
-  return uncovered_count == 0 ? exit_success : exit_failure;
+  return assessment.uncovered_unit_count == 0 ? exit_success : exit_failure;
+}
+
+std::shared_ptr<ValidateArguments> add_common_options(CLI::App& command, int& exit_code) {
+  auto arguments = std::make_shared<ValidateArguments>();
+  command.add_option("directory", arguments->grid_directory,
+                     "The directory of the five CSV files; default: the built-in grid");
+  command.add_option("--settings", arguments->settings_path,
+                     "A deployment or scenario file whose [system] gives the frequency limits");
+  command.footer("Exits 0 if every unit's trip is covered, 1 if one is not, and 2 for a bad file.");
+  command.callback([arguments, &exit_code] { exit_code = validate_grid(*arguments); });
+  return arguments;
 }
 
 void install_validate_command(CLI::App& app, int& exit_code) {
-  const auto arguments = std::make_shared<ValidateArguments>();
-  CLI::App* command = app.add_subcommand(
-      "validate", "Check a grid's CSV files and report what each unit's trip would shed");
-  command->add_option("directory", arguments->grid_directory,
-                      "The directory of the five CSV files; default: the built-in grid");
-  command->add_option("--settings", arguments->settings_path,
-                      "A deployment or scenario file whose [system] gives the frequency limits");
-  command->add_flag("--json", arguments->prints_json, "Print JSON");
-  command->footer("Exits 0 if every trip is covered, 1 if one is not, and 2 for a bad file.");
-  command->callback([arguments, &exit_code] { exit_code = validate_grid(*arguments); });
+  CLI::App& validate = *app.add_subcommand(
+      "validate", "Check a grid's CSV files, and simulate the loss of each unit and station");
+  validate.add_flag("--json", add_common_options(validate, exit_code)->prints_json, "Print JSON");
+  CLI::App& assess = *app.add_subcommand(
+      "assess", "Write a printable report of the stages and of each simulated contingency");
+  assess
+      .add_option("--output", add_common_options(assess, exit_code)->output_path,
+                  "The HTML file to write")
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })
+      ->required();
 }
 
 const CommandRegistration registration("validate", install_validate_command);

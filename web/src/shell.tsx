@@ -10,6 +10,7 @@ import { RestorePage } from "./pages/restore";
 import { SettingsPage } from "./pages/settings";
 import { ShadowPage } from "./pages/shadow";
 import { TablePage } from "./pages/table";
+import { WhatIfPage } from "./pages/what_if";
 import { DataAge, StaleBanner } from "./panels/data_age";
 import { ShadowBanner, Summary } from "./panels/summary";
 import { usePoll } from "./polling";
@@ -24,6 +25,7 @@ const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearch
   ["#table", ["Table", TablePage]],
   ["#restore", ["Restore", RestorePage]],
   ["#shed", ["Manual shed", ManualShedPage]],
+  ["#what-if", ["What if", WhatIfPage]],
   ["#settings", ["Settings", SettingsPage]],
   ["#shadow", ["Shadow", ShadowPage]],
   ["#log", ["Log", LogPage]],

@@ -253,6 +253,20 @@ async function checkFailover(page: Page, standIn: StandIn, leader: number) {
   await expectText(getGroup(page, "Connected to"), new RegExp(`Coordinator [^${leader}]`));
 }
 
+async function checkWhatIf(page: Page, standIn: StandIn) {
+  await selectPage(page, "What if");
+  await page.getByLabel("Units, separated by commas").fill("G99");
+  await clickButton(page, "Simulate");
+  await expectText(page.getByRole("alert"), /units\.csv.*G99/);
+  await page.getByLabel("Units, separated by commas").fill("G02");
+  await clickButton(page, "Simulate");
+  await expectText(getGroup(page, "Result"), /Loss of G02.*\d+ feeders.*between 49\.\d+ and 50/s);
+  await expect.poll(() => getPanel(page, "Simulated frequency").locator("canvas").count()).toBe(1);
+  await saveScreenshot(page, "what-if");
+  const result = standIn.runCommand("what-if", "--units", "G01", "--dispatch", "peak");
+  expect(result).toMatchObject({ state: "covered", deficit_mw: 170 });
+}
+
 async function checkStaleView(page: Page, standIn: StandIn) {
   await selectPage(page, "Overview");
   await expectText(getPanel(page, "Are we covered?"), "G02");
@@ -297,6 +311,7 @@ test(
     await checkArming(page);
     await checkLastKnownFigures(page, standIn);
     await checkFailover(page, standIn, leader);
+    await checkWhatIf(page, standIn);
     await checkStaleView(page, standIn);
   },
 );

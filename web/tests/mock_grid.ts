@@ -110,6 +110,9 @@ export function makeCoverage(grid: Grid) {
     shed_mw: 70,
     customer_count: 7000,
     nadir_hz: 59.6,
+    peak_hz: grid.nominal_hz,
+    state: "covered",
+    reason: null,
     is_covered: true,
   }));
 }

@@ -43,7 +43,7 @@ test("uses no colour for a normal 60 Hz grid, and marks an uncovered unit", asyn
     .toBe(0);
   await saveScreenshot(page, "other-grid");
   cluster.responses.set("/coverage", {
-    items: [{ ...makeCoverage(cluster.grid)[3], is_covered: false }],
+    items: [{ ...makeCoverage(cluster.grid)[3], is_covered: false, state: "not_covered" }],
   });
   await expectText(getPanel(page, "Are we covered?"), "No: Dam 3");
 });

@@ -144,6 +144,7 @@ HttpResponse get_grid(const ApiRequest& request) {
   const auto encode_feeder = [&](const Feeder& feeder) { return encode_grid_feeder(grid, feeder); };
   return make_json_response(
       {{"scheme", scheme_names[to_index(options.scheme)]},
+       {"dispatches", encode_array(grid.dispatches, std::mem_fn(&Dispatch::name))},
        {"nominal_hz", options.nominal_hz},
        {"minimum_hz", round_value(options.minimum_hz)},
        {"maximum_hz", round_value(options.maximum_hz)},

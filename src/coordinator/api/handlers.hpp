@@ -20,7 +20,6 @@ HttpResponse list_alarms(const ApiRequest& request);
 HttpResponse list_alarm_history(const ApiRequest& request);
 
 // table_handlers.cpp
-HttpResponse get_coverage(const ApiRequest& request);
 HttpResponse get_table(const ApiRequest& request);
 HttpResponse list_table_versions(const ApiRequest& request);
 HttpResponse get_ranking(const ApiRequest& request);

@@ -79,10 +79,10 @@ void add_table_metrics(const ApiRequest& request, const stored::TableRecord& tab
     const prometheus::Labels labels = {{"unit", request.grid[unit.unit].name}};
     scrape.add_gauge("unit_output_watts", "Output of an online unit.", unit.output_mw * 1e6,
                      labels);
-    scrape.add_gauge("unit_covered", "1 if armed load covers the unit's trip.", unit.is_covered,
-                     labels);
+    scrape.add_gauge("unit_covered", "1 if a current simulation shows the unit's trip covered.",
+                     unit.is_covered(), labels);
     scrape.add_gauge("unit_trip_nadir_hertz", "Predicted nadir after the unit's trip.",
-                     unit.nadir_hz, labels);
+                     unit.nadir_hz.value_or(NAN), labels);
   }
 }
 

@@ -111,22 +111,34 @@ std::optional<std::vector<FeederId>> RequestBody::take_feeders(const std::string
   return std::vector(feeders.begin(), feeders.end());
 }
 
-std::optional<std::vector<std::uint32_t>> RequestBody::take_lines(const std::string& key,
-                                                                  const Grid& grid) {
+template <typename Item>
+std::optional<std::vector<std::uint32_t>> RequestBody::take_indexes(const std::string& key,
+                                                                    const std::vector<Item>& items,
+                                                                    std::string_view file_name) {
   const std::optional<Json> names = take_value(key, "array");
   if (!names) {
     return std::nullopt;
   }
-  std::set<std::uint32_t> lines;
+  std::set<std::uint32_t> indexes;
   for (const Json& name : std::set<Json>(names->begin(), names->end())) {
-    const auto line =
-        find_by_name<std::uint32_t>(grid.lines, name.is_string() ? name.get<std::string>() : "");
-    if (!line) {
-      throw InputError("{} must contain names from lines.csv, got {}", key, name.dump());
+    const auto index =
+        find_by_name<std::uint32_t>(items, name.is_string() ? name.get<std::string>() : "");
+    if (!index) {
+      throw InputError("{} must contain names from {}, got {}", key, file_name, name.dump());
     }
-    lines.insert(*line);
+    indexes.insert(*index);
   }
-  return std::vector(lines.begin(), lines.end());
+  return std::vector(indexes.begin(), indexes.end());
+}
+
+std::optional<std::vector<std::uint32_t>> RequestBody::take_lines(const std::string& key,
+                                                                  const Grid& grid) {
+  return take_indexes(key, grid.lines, "lines.csv");
+}
+
+std::optional<std::vector<std::uint32_t>> RequestBody::take_units(const std::string& key,
+                                                                  const Grid& grid) {
+  return take_indexes(key, grid.units, "units.csv");
 }
 
 std::vector<std::uint64_t> RequestBody::take_ids(const std::string& key, std::size_t max_count) {

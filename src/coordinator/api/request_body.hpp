@@ -25,6 +25,7 @@ class RequestBody {
   std::optional<std::vector<FeederId>> take_feeders(const std::string& key);
   /// Returns the index of each line once, in ascending order.
   std::optional<std::vector<std::uint32_t>> take_lines(const std::string& key, const Grid& grid);
+  std::optional<std::vector<std::uint32_t>> take_units(const std::string& key, const Grid& grid);
   /// Returns 1 to `max_count` ids in ascending order; none if `key` is absent.
   std::vector<std::uint64_t> take_ids(const std::string& key, std::size_t max_count);
   /// Returns one body for each object of an array; none if `key` is absent.
@@ -37,6 +38,10 @@ class RequestBody {
   void reject_unknown_keys() const;
 
  private:
+  template <typename Item>
+  std::optional<std::vector<std::uint32_t>> take_indexes(const std::string& key,
+                                                         const std::vector<Item>& items,
+                                                         std::string_view file_name);
   std::optional<Json> take_value(const std::string& key, std::string_view type_name);
 
   const FeederNames& feeder_names_;

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "common/core/error.hpp"
+#include "coordinator/api/coverage_handlers.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/report_handlers.hpp"
 
@@ -111,6 +112,7 @@ std::vector<Route> make_api_routes() {
       make_read("/buses", api::list_buses),
       make_read("/frequency", api::get_frequency, {"since_s"}),
       make_read("/coverage", api::get_coverage),
+      {.method = "POST", .path = "/api/v1/what-if", .prepare_slow_read = api::prepare_what_if},
       make_read("/table", api::get_table,
                 {"search", "state", "breaker", "relay_mode", "is_shadowed", "substation", "offset",
                  "limit"}),

@@ -73,15 +73,19 @@ struct ApiRequest {
   }
 };
 
+/// Work for another thread, which uses only the grid and what it has copied.
+using SlowRead = std::function<HttpResponse()>;
+
 struct Route {
   std::string method = "GET";
   std::string path;  ///< A segment such as "{id}" matches any one segment and is a parameter.
   std::vector<std::string> query_names;  ///< Others are refused, except on an anonymous route.
   Access access = Access::viewer;
-  /// A route sets one of these three. They run on the coordinator's thread.
+  /// A route sets one of these four. They run on the coordinator's thread.
   std::function<HttpResponse(const ApiRequest&)> handle_read;
   std::function<OperatorCommand(const ApiRequest&)> parse_command;
   std::function<wire::UnitTelemetry(const ApiRequest&)> parse_telemetry;
+  std::function<SlowRead(const ApiRequest&)> prepare_slow_read;
   bool is_rate_limited = true;  ///< For reads: the response counts toward `max_read_bytes_per_s`.
   /// For reads: the response waits briefly while `FleetState::is_reopening_breaker` holds.
   bool awaits_reopening = false;

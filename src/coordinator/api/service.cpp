@@ -220,6 +220,10 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
     if (route.handle_read) {
       return serve_read(route, routed);
     }
+    if (route.prepare_slow_read) {
+      queue_slow_read(id, route, routed);
+      return std::nullopt;
+    }
     if (route.parse_telemetry) {
       // Not 503, with which the request would be forwarded to the leader.
       if (now.monotonic < backlog_end_time_) {
@@ -263,6 +267,26 @@ HttpResponse ApiService::serve_read(const Route& route, const ApiRequest& reques
   HttpResponse response = route.handle_read(request);
   charge_read(std::max(min_read_size, request.body.size() + response.body.size()));
   return response;
+}
+
+void ApiService::queue_slow_read(std::uint64_t id, const Route& route, const ApiRequest& request) {
+  if (slow_read_count_ >= max_slow_read_count) {
+    throw ApiError(429, "rate_limited",
+                   fmt::format("{} simulations are already in progress.", slow_read_count_));
+  }
+  slow_reads_.emplace_back([id, read = route.prepare_slow_read(request)]() -> ApiResponse {
+    try {
+      return {id, read()};
+    } catch (const std::exception& error) {
+      return {id, api::make_error_response(500, "internal_error", error.what())};
+    }
+  });
+  ++slow_read_count_;
+}
+
+void ApiService::finish_slow_read(ApiResponse result, ApiOutput& output) {
+  --slow_read_count_;
+  send_response(result.id, std::move(result.response), output);
 }
 
 void ApiService::send_response(std::uint64_t id, HttpResponse response, ApiOutput& output) {

@@ -18,6 +18,8 @@ inline constexpr double max_read_bytes_per_s = 8e6;
 /// A read counts as at least this size, which limits the request rate as well.
 inline constexpr std::size_t min_read_size = 8'000;
 inline constexpr std::size_t max_pending_command_count = 64;
+/// Slow reads run one after another. Further ones get status 429.
+inline constexpr std::size_t max_slow_read_count = 4;
 
 struct ApiResponse {
   std::uint64_t id = 0;
@@ -41,6 +43,13 @@ class ApiService {
   void handle_request(Now now, std::uint64_t id, const HttpRequest& request,
                       CoordinatorOutput& coordinator_output, ApiOutput& output,
                       Duration queue_delay = {});
+
+  /// The driver runs each on another thread, and passes its result to `finish_slow_read`. None
+  /// throws.
+  std::vector<std::function<ApiResponse()>> take_slow_reads() {
+    return std::exchange(slow_reads_, {});
+  }
+  void finish_slow_read(ApiResponse result, ApiOutput& output);
 
   bool is_waiting_for_store() const { return !lagging_reads_.empty(); }
 
@@ -76,6 +85,7 @@ class ApiService {
   std::optional<HttpResponse> route_request(Now now, std::uint64_t id, const HttpRequest& request,
                                             MonotonicTime received_time, bool may_defer);
   HttpResponse serve_read(const Route& route, const ApiRequest& request);
+  void queue_slow_read(std::uint64_t id, const Route& route, const ApiRequest& request);
   void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output);
   bool can_submit(const PendingCommand& pending) const;
 
@@ -89,6 +99,8 @@ class ApiService {
       pending_telemetry_;  ///< With its id.
   std::deque<DeferredRead> deferred_reads_;
   std::deque<DeferredRead> lagging_reads_;  ///< They wait for a poll of the store.
+  std::vector<std::function<ApiResponse()>> slow_reads_;
+  std::size_t slow_read_count_ = 0;  ///< With those that the driver has taken.
   std::map<int, std::uint64_t> response_counts_;
   std::optional<MonotonicTime> last_call_time_;
   MonotonicTime backlog_end_time_;

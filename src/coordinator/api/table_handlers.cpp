@@ -2,6 +2,7 @@
 #include <array>
 
 #include "common/core/error.hpp"
+#include "coordinator/api/coverage_handlers.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/node/settings.hpp"
@@ -41,19 +42,6 @@ std::string_view get_block_state_name(const ApiRequest& request, FeederId feeder
   const Coordinator& coordinator = request.coordinator;
   return block_state_names.at(to_index(get_block_state(
       coordinator.get_state(), feeder, coordinator.get_fleet()[feeder], request.now.grid)));
-}
-
-Json encode_coverage(const Grid& grid, const std::vector<UnitCoverage>& coverage) {
-  return encode_array(coverage, [&](const UnitCoverage& unit) -> Json {
-    return {{"unit", grid[unit.unit].name},
-            {"output_mw", round_value(unit.output_mw)},
-            {"last_rank", unit.last_rank},
-            {"feeder_count", unit.feeder_count},
-            {"shed_mw", round_value(unit.shed_mw)},
-            {"customer_count", unit.customer_count},
-            {"nadir_hz", round_value(unit.nadir_hz)},
-            {"is_covered", unit.is_covered}};
-  });
 }
 
 Json encode_ranked_feeder(const Grid& grid, const Ranking& ranking, std::size_t index) {
@@ -187,14 +175,6 @@ Json encode_rank_changes(const ApiRequest& request, const SettingsChange& change
 
 }  // namespace
 
-HttpResponse get_coverage(const ApiRequest& request) {
-  return make_json_response(
-      {{"measured_s", encode_time(get_newest_table(request).header().measured_ns())},
-       {"disarmed_reason",
-        encode_optional(request.coordinator.get_frequency_monitor().describe_nominal_mismatch())},
-       {"items", encode_coverage(request.grid, request.get_summary().coverage)}});
-}
-
 HttpResponse get_table(const ApiRequest& request) {
   const RowFilter filter(request);
   const wire::TableHeader& header = get_newest_table(request).header();
@@ -301,6 +281,14 @@ HttpResponse get_preview(const ApiRequest& request) {
   const SettingsPreview preview =
       preview_settings(request.grid, coordinator.get_config().options,
                        request.get_synchronized_state(), change, request.now.grid);
+  std::vector<UnitCoverage> coverage;
+  if (!preview.ranking.empty()) {
+    CoverageInputs inputs =
+        read_coverage_inputs(request.grid, coordinator.get_state(), preview.ranking);
+    inputs.credit_mw = preview.credit_mw;
+    coverage = coordinator.get_coverage_monitor().list_units(
+        request.grid, coordinator.get_config().options, inputs);
+  }
   return make_json_response(
       {{"is_acceptable", preview.refusal_reason.empty()},
        {"reason", encode_if(!preview.refusal_reason.empty(), preview.refusal_reason)},
@@ -308,7 +296,7 @@ HttpResponse get_preview(const ApiRequest& request) {
        {"moved_feeder_count", preview.moved_feeder_count},
        {"rank_changes", encode_rank_changes(request, change, preview.ranking)},
        {"current_coverage", encode_coverage(request.grid, coordinator.get_coverage(request.now))},
-       {"coverage", encode_coverage(request.grid, preview.coverage)}});
+       {"coverage", encode_coverage(request.grid, coverage)}});
 }
 
 }  // namespace zomara::api

@@ -104,7 +104,8 @@ class CoordinatorDaemon {
       iec104_.emplace(config, coordinator_, api_,
                       std::bind_front(&CoordinatorDaemon::queue_request, this));
     }
-    for (WorkerThread* worker : {&model_worker_, &trip_worker_}) {
+    for (WorkerThread* worker :
+         {&model_worker_, &trip_worker_, &coverage_worker_, &request_worker_}) {
       worker->post_task([] { set_thread_priority(ThreadPriority::background); });
     }
   }
@@ -153,10 +154,18 @@ class CoordinatorDaemon {
     while (auto models = model_sets_.take_item()) {
       coordinator_.handle_models(clock_.get_now(), std::move(*models), output_);
     }
+    while (auto results = coverage_results_.take_item()) {
+      coordinator_.handle_coverage(std::move(*results));
+    }
     if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
       update_clock_permissions();
       monitor_servers(now);
       coordinator_.handle_timer(now, output_);
+      if (std::optional<CoverageJob> job = coordinator_.take_coverage_job(now)) {
+        coverage_worker_.post_task([this, job = std::move(*job)] {
+          coverage_results_.post_item(run_coverage_job(grid_, config_.options, job));
+        });
+      }
       if (iec104_) {
         iec104_->handle_timer(now, output_);
       }
@@ -291,6 +300,13 @@ class CoordinatorDaemon {
   }
 
   void send_responses() {
+    for (auto& read : api_.take_slow_reads()) {
+      request_worker_.post_task(
+          [this, read = std::move(read)] { slow_responses_.post_item(read()); });
+    }
+    while (std::optional<ApiResponse> result = slow_responses_.take_item()) {
+      api_.finish_slow_read(std::move(*result), api_output_);
+    }
     for (ApiResponse& answer : api_output_) {
       const auto entry = open_requests_.extract(answer.id);
       if (!entry || conditions_.get_isolation(config_.self.id).is_outbound_blocked) {
@@ -344,6 +360,9 @@ class CoordinatorDaemon {
   Mailbox<StoreResponse> store_responses_{wake_event_, max_queued_result_count};
   Mailbox<std::shared_ptr<const ModelSet>> model_sets_{wake_event_, max_queued_result_count};
   Mailbox<TripMeasurement> trip_measurements_{wake_event_, max_queued_result_count};
+  Mailbox<std::shared_ptr<const CoverageResults>> coverage_results_{wake_event_,
+                                                                    max_queued_result_count};
+  Mailbox<ApiResponse> slow_responses_{wake_event_, max_queued_result_count};
   Mailbox<std::uint32_t> peer_exits_{wake_event_, max_queued_result_count};
   RequestQueue requests_{config_};
 
@@ -357,6 +376,8 @@ class CoordinatorDaemon {
                             wake_event_};
   WorkerThread model_worker_;
   WorkerThread trip_worker_;  ///< Separate, so that a fit never delays the models.
+  WorkerThread coverage_worker_;
+  WorkerThread request_worker_;  ///< For slow reads.
   HttpServer http_server_;
   std::optional<Iec104Service> iec104_;
 };

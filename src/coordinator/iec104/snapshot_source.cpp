@@ -123,11 +123,12 @@ class ValueWriter {
                 to_index(row.feeder));
     }
     set_value(Signal::uncovered_unit_count,
-              std::ranges::count(summary_.coverage, false, &UnitCoverage::is_covered), is_topical);
+              std::ranges::count_if(summary_.coverage, &Coverage::is_uncovered), is_topical);
     for (const UnitCoverage& unit : summary_.coverage) {
-      set_value(Signal::unit_is_covered, unit.is_covered, is_topical, to_index(unit.unit));
-      set_value(Signal::unit_shed_mw, unit.shed_mw, is_topical, to_index(unit.unit));
-      set_value(Signal::unit_nadir, unit.nadir_hz, is_topical, to_index(unit.unit));
+      set_value(Signal::unit_is_covered, unit.is_covered(),
+                is_topical && unit.state != CoverageState::unknown, to_index(unit.unit));
+      set_value(Signal::unit_shed_mw, unit.cut.shed_mw, is_topical, to_index(unit.unit));
+      set_value(Signal::unit_nadir, unit.nadir_hz.value_or(NAN), is_topical, to_index(unit.unit));
     }
   }
 

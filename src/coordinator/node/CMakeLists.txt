@@ -1,2 +1,2 @@
 zomara_add_library(coordinator PUBLIC zomara::tables
-                   zomara::training zomara::inertia PRIVATE zomara::decision)
+                   zomara::contingency zomara::inertia PRIVATE zomara::decision)

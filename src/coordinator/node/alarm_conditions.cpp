@@ -237,6 +237,16 @@ void add_shed_alarms(const Observations& node, std::vector<Alarm>& alarms) {
   }
 }
 
+/// An outdated `outcome` counts, so that the alarm does not clear while a simulation is repeated.
+/// Returns an empty string if the trip keeps the frequency limits.
+std::string describe_failure(const SystemOptions& options, const UnitCoverage& unit,
+                             const ContingencyOutcome* outcome) {
+  if (unit.nadir_hz && *unit.nadir_hz <= options.minimum_hz) {
+    return fmt::format("would take frequency to {:.2f} Hz", *unit.nadir_hz);
+  }
+  return outcome != nullptr && outcome->failure_count > 0 ? outcome->describe_failures() : "";
+}
+
 void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
   const TableArchive& tables = node.get_state().tables;
   if (tables.records.empty() ||
@@ -252,9 +262,8 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
   const Grid& grid = *node.config.grid;
   std::vector<UnitCoverage> units;
   if (!tables.rows.empty()) {
-    const stored::TableRows& table = tables.rows.back();
-    units = compute_coverage(grid, node.config.options, table.header(), read_unit_state(table),
-                             ranking);
+    units = screen_units(grid, node.config.options,
+                         read_coverage_inputs(grid, node.get_state(), ranking));
   }
   Alarm alarm{"largest_unit_uncovered", critical};
   if (largest != outputs_mw.end() && armed_mw < min_shed_share * *largest) {
@@ -265,21 +274,23 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
   }
   // Each further unit that endangers frequency needs a new acknowledgement.
   for (const UnitCoverage& unit : units) {
-    if (unit.nadir_hz <= node.config.options.minimum_hz) {
+    std::string effect =
+        describe_failure(node.config.options, unit, node.coverage.find_newest_outcome(unit.unit));
+    if (!effect.empty()) {
       alarm.nodes.insert("unit " + grid[unit.unit].name);
       if (alarm.message.empty()) {
-        alarm.message = fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
-                                    grid[unit.unit].name, unit.nadir_hz);
+        alarm.message = fmt::format("A trip of {} {}.", grid[unit.unit].name, effect);
       }
     }
   }
-  const auto inexact = std::ranges::find(units, true, &UnitCoverage::is_short);
+  const auto inexact =
+      std::ranges::find_if(units, [](const UnitCoverage& unit) { return unit.cut.is_short; });
   if (alarm.message.empty() && inexact != units.end()) {
     alarm.severity = warning;
     alarm.message = fmt::format(
         "A trip of {} at {:.0f} MW would shed only {:.0f} MW, because the next feeder is too "
         "large.",
-        grid[inexact->unit].name, inexact->output_mw, inexact->shed_mw);
+        grid[inexact->unit].name, inexact->output_mw, inexact->cut.shed_mw);
   }
   if (!alarm.message.empty()) {
     alarms.push_back(std::move(alarm));

@@ -337,13 +337,33 @@ Ranking Coordinator::get_current_ranking(Now now) const {
   return get_state().tables.get_current_ranking(now.grid);
 }
 
-std::vector<UnitCoverage> Coordinator::get_coverage(Now now) const {
-  const TableArchive& tables = get_state().tables;
-  if (tables.rows.empty()) {
-    return {};
+std::optional<CoverageJob> Coordinator::take_coverage_job(Now now) {
+  Observations& node = implementation_->node;
+  if (node.replica.is_loaded() && node.coverage.is_job_due(now.grid)) {
+    if (std::optional<CoverageInputs> inputs = node.find_coverage_inputs(now.grid)) {
+      return node.coverage.start_job(now.grid, std::move(*inputs));
+    }
   }
-  return compute_coverage(*get_config().grid, get_config().options, tables.rows.back().header(),
-                          read_unit_state(tables.rows.back()), get_current_ranking(now));
+  return std::nullopt;
+}
+
+void Coordinator::handle_coverage(std::shared_ptr<const CoverageResults> results) {
+  implementation_->node.coverage.add_results(std::move(results));
+}
+
+std::optional<CoverageInputs> Coordinator::find_coverage_inputs(Now now) const {
+  return implementation_->node.find_coverage_inputs(now.grid);
+}
+
+const CoverageMonitor& Coordinator::get_coverage_monitor() const {
+  return implementation_->node.coverage;
+}
+
+std::vector<UnitCoverage> Coordinator::get_coverage(Now now) const {
+  const std::optional<CoverageInputs> inputs = find_coverage_inputs(now);
+  return inputs
+             ? get_coverage_monitor().list_units(*get_config().grid, get_config().options, *inputs)
+             : std::vector<UnitCoverage>();
 }
 
 std::vector<Alarm> Coordinator::get_alarms() const {

@@ -9,7 +9,7 @@
 
 #include "coordinator/node/alarms.hpp"
 #include "coordinator/node/command.hpp"
-#include "coordinator/node/coverage.hpp"
+#include "coordinator/node/coverage_monitor.hpp"
 #include "coordinator/node/device_monitor.hpp"
 #include "coordinator/node/driver.hpp"
 #include "coordinator/node/frequency_monitor.hpp"
@@ -57,6 +57,10 @@ class Coordinator {
   void handle_store_response(Now now, const StoreResponse& response, CoordinatorOutput& output);
   void handle_models(Now now, std::shared_ptr<const ModelSet> models, CoordinatorOutput& output);
   void handle_trip_measurement(TripMeasurement measurement, CoordinatorOutput& output);
+  /// Optional: the driver passes each job to `run_coverage_job`, and the result to
+  /// `handle_coverage`. Without that, no contingency is known to be covered.
+  std::optional<CoverageJob> take_coverage_job(Now now);
+  void handle_coverage(std::shared_ptr<const CoverageResults> results);
   void handle_command(Now now, OperatorCommand command, CoordinatorOutput& output);
   /// Optional: the driver has evidence that the process of coordinator `index` has exited.
   void handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output);
@@ -84,6 +88,9 @@ class Coordinator {
 
   /// The newest table in the order that is active now. Empty before the first table.
   Ranking get_current_ranking(Now now) const;
+  /// Empty before the first table.
+  std::optional<CoverageInputs> find_coverage_inputs(Now now) const;
+  const CoverageMonitor& get_coverage_monitor() const;
   std::vector<UnitCoverage> get_coverage(Now now) const;
   /// The active alarms: unacknowledged first, then by severity.
   std::vector<Alarm> get_alarms() const;

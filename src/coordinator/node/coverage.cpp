@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "coordinator/tables/ranking.hpp"
-#include "coordinator/tables/stored_inertia.hpp"
 #include "model/signatures/shed_schedule.hpp"
+#include "model/signatures/unit_states.hpp"
 
 namespace zomara {
 namespace {
@@ -16,6 +16,8 @@ constexpr double step_s = 0.05;
 constexpr int step_count = 200;
 constexpr double collapse_share = 0.95;
 
+constexpr std::size_t max_listed_count = 64;
+
 struct Governor {
   double gain_mw_per_pu = 0;
   double step_share = 0;  ///< Of the remaining change, in one step.
@@ -25,30 +27,30 @@ struct Governor {
 
 /// Integrates the swing equation of one equivalent machine, with a first-order lag for each
 /// governor and 1% of load relief for each 1% of frequency.
-double predict_nadir_hz(const Grid& grid, const SystemOptions& options,
-                        const wire::TableHeader& header, const UnitState& state,
+double predict_nadir_hz(const Grid& grid, const SystemOptions& options, const ModelInputs& state,
                         const UnitCoverage& trip) {
   std::vector<Governor> governors;
   double energy_mw_s = 0;
   for (std::size_t index = 0; index < grid.units.size(); ++index) {
-    if (state.is_online(index) && to_id<UnitId>(index) != trip.unit) {
+    if (state.output_mw[index] && to_id<UnitId>(index) != trip.unit) {
       const Unit& unit = grid.units[index];
-      const double headroom_mw = std::max(0.0, unit.max_mw - state.output_mw[index]);
+      const double headroom_mw = std::max(0.0, unit.max_mw - *state.output_mw[index]);
       governors.push_back({unit.max_mw / unit.droop_pu,
                            step_s / (step_s + unit.servo_time_s + unit.turbine_time_s),
                            std::min(headroom_mw, unit.primary_response_mw)});
-      energy_mw_s += unit.get_kinetic_energy_mw_s() * header.inertia_factor();
+      energy_mw_s += unit.get_kinetic_energy_mw_s() * state.inertia_factor;
     }
   }
   const double collapse_hz = collapse_share * options.nominal_hz;
   if (energy_mw_s <= 0) {
     return collapse_hz;
   }
+  const double load_mw = std::reduce(state.bus_load_mw.begin(), state.bus_load_mw.end());
   double fall_pu = 0;
   double largest_fall_pu = 0;
   for (int step = 0; step < step_count; ++step) {
-    const double shed_mw = (step + 0.5) * step_s > relief_time_s ? trip.shed_mw : 0;
-    double deficit_mw = trip.output_mw - shed_mw - (header.load_mw() - shed_mw) * fall_pu;
+    const double shed_mw = (step + 0.5) * step_s > relief_time_s ? trip.cut.shed_mw : 0;
+    double deficit_mw = trip.output_mw - shed_mw - (load_mw - shed_mw) * fall_pu;
     for (Governor& governor : governors) {
       const double target_mw =
           std::clamp(governor.gain_mw_per_pu * fall_pu, 0.0, governor.limit_mw);
@@ -61,24 +63,49 @@ double predict_nadir_hz(const Grid& grid, const SystemOptions& options,
   return std::max(collapse_hz, options.nominal_hz * (1 - largest_fall_pu));
 }
 
-void add_cut(const Grid& grid, const Ranking& ranking, double cut_mw, UnitCoverage& coverage) {
-  for (std::size_t index = 0; index < ranking.size(); ++index) {
-    const RankedFeeder& entry = ranking[index];
-    if (entry.state != wire::FEEDER_ARMED) {
+void add_island_cut(const Grid& grid, const CoverageInputs& inputs,
+                    const ContingencyBalance& balance, std::size_t island, PlannedCut& cut) {
+  const double deficit_mw = balance.deficits_mw[island].value_or(0);
+  const double target_mw = deficit_mw - (balance.islands.get_count() == 1 ? inputs.credit_mw : 0);
+  double shed_mw = 0;
+  double armed_mw = 0;
+  bool is_complete = false;
+  for (std::uint32_t index = 0;
+       index < inputs.ranking.size() && !(is_complete && armed_mw >= deficit_mw); ++index) {
+    const RankedFeeder& entry = inputs.ranking[index];
+    const Feeder& feeder = grid[entry.feeder];
+    if (entry.state != wire::FEEDER_ARMED || balance.islands.get_island(feeder.bus) != island) {
       continue;
     }
-    if (coverage.shed_mw + entry.load_mw / 2 > cut_mw ||
-        coverage.shed_mw + entry.load_mw > add_tolerance(cut_mw)) {
-      return;
+    armed_mw += entry.load_mw;
+    is_complete |= shed_mw + entry.load_mw / 2 > target_mw ||
+                   shed_mw + entry.load_mw > add_tolerance(target_mw);
+    if (!is_complete) {
+      cut.rank_indexes.push_back(index);
+      shed_mw += entry.load_mw;
+      cut.customer_count += feeder.customer_count;
     }
-    coverage.last_rank = index + 1;
-    ++coverage.feeder_count;
-    coverage.shed_mw += entry.load_mw;
-    coverage.customer_count += grid[entry.feeder].customer_count;
   }
+  cut.deficit_mw += deficit_mw;
+  cut.shed_mw += shed_mw;
+  cut.is_short |= deficit_mw >= ShedSchedule::min_loss_mw && is_under_shed(shed_mw, target_mw);
+  cut.lacks_armed_load |= armed_mw < min_shed_share * deficit_mw;
 }
 
 }  // namespace
+
+std::string Coverage::describe_failure() const {
+  if (cut.lacks_armed_load) {
+    return "too little load is armed";
+  }
+  if (outcome && outcome->failure_count > 0) {
+    return outcome->describe_failures();
+  }
+  if (cut.is_short) {
+    return "the next feeder is too large for the tolerance";
+  }
+  return is_uncovered() ? "frequency passes its minimum" : "no simulation has a power flow";
+}
 
 double sum_armed_mw(const Ranking& ranking) {
   double armed_mw = 0;
@@ -88,49 +115,116 @@ double sum_armed_mw(const Ranking& ranking) {
   return armed_mw;
 }
 
-std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions& options,
-                                           const wire::TableHeader& header, const UnitState& state,
-                                           const Ranking& ranking) {
-  const double armed_mw = sum_armed_mw(ranking);
-  const double credit_mw = header.reserve_credit() * header.dependable_reserve_mw();
+double get_credit_mw(const wire::TableHeader& header) {
+  return header.reserve_credit() * header.dependable_reserve_mw();
+}
+
+CoverageInputs make_coverage_inputs(const Grid& grid, const Dispatch& dispatch) {
+  CoverageInputs inputs{make_dispatch_inputs(grid, dispatch)};
+  const std::vector<double>& bus_load_mw = inputs.grid_state.bus_load_mw;
+  double peak_mw = 0;
+  for (const Feeder& feeder : grid.feeders) {
+    peak_mw += feeder.peak_mw;
+  }
+  const double scale = std::reduce(bus_load_mw.begin(), bus_load_mw.end()) / peak_mw;
+  stored::TableRows table;
+  for (const Feeder& feeder : grid.feeders) {
+    const bool is_armed = feeder.is_sheddable && feeder.peak_mw > 0;
+    table.add_rows(encode_row({.state = is_armed ? wire::FEEDER_ARMED : wire::FEEDER_DISARMED,
+                               .load_mw = feeder.peak_mw * scale}));
+  }
+  inputs.ranking = build_ranking(table, compute_order(grid, {}, {}));
+  return inputs;
+}
+
+Coverage screen_contingency(const Grid& grid, const CoverageInputs& inputs, Contingency contingency,
+                            const ContingencyBalance& balance) {
+  Coverage coverage{std::move(contingency)};
+  PlannedCut& cut = coverage.cut;
+  bool has_dead_island = false;
+  for (std::size_t island = 0; island < balance.deficits_mw.size(); ++island) {
+    if (const std::optional<double>& deficit_mw = balance.deficits_mw[island]; !deficit_mw) {
+      has_dead_island = true;
+    } else if (*deficit_mw > 0) {
+      add_island_cut(grid, inputs, balance, island, cut);
+    } else {
+      cut.surplus_mw -= *deficit_mw;
+    }
+  }
+  std::ranges::sort(cut.rank_indexes);
+  for (std::size_t index = 0; index < grid.feeders.size() && has_dead_island; ++index) {
+    const Feeder& feeder = grid.feeders[index];
+    cut.dark_customer_count += balance.is_live(feeder.bus) ? 0 : feeder.customer_count;
+  }
+  if (cut.is_short || cut.lacks_armed_load) {
+    coverage.state = CoverageState::not_covered;
+  }
+  return coverage;
+}
+
+std::vector<UnitCoverage> screen_units(const Grid& grid, const SystemOptions& options,
+                                       const CoverageInputs& inputs) {
+  ContingencyBalance balance{Islands(grid.buses.size())};
   std::vector<UnitCoverage> units;
   for (const std::uint32_t index : list_tabled_units(grid)) {
-    if (state.is_online(index)) {
-      UnitCoverage coverage{to_id<UnitId>(index), state.output_mw[index]};
-      add_cut(grid, ranking, coverage.output_mw - credit_mw, coverage);
-      coverage.nadir_hz = predict_nadir_hz(grid, options, header, state, coverage);
-      coverage.is_short = coverage.output_mw >= ShedSchedule::min_loss_mw &&
-                          is_under_shed(coverage.shed_mw, coverage.output_mw - credit_mw);
-      coverage.is_covered = armed_mw >= min_shed_share * coverage.output_mw && !coverage.is_short &&
-                            coverage.nadir_hz > options.minimum_hz;
-      units.push_back(coverage);
+    if (const std::optional<double>& output_mw = inputs.grid_state.output_mw[index]) {
+      const auto unit = to_id<UnitId>(index);
+      balance.deficits_mw = {output_mw};
+      UnitCoverage coverage{screen_contingency(grid, inputs, {{unit}}, balance), unit, *output_mw};
+      coverage.nadir_hz = predict_nadir_hz(grid, options, inputs.grid_state, coverage);
+      if (coverage.nadir_hz <= options.minimum_hz) {
+        coverage.state = CoverageState::not_covered;
+      }
+      units.push_back(std::move(coverage));
     }
   }
   std::ranges::stable_sort(units, std::greater(), &UnitCoverage::output_mw);
   return units;
 }
 
-std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions& options,
-                                           const Dispatch& dispatch) {
-  UnitState units{.output_mw = dispatch.output_mw};
-  for (const auto& output_mw : to_unit_outputs(dispatch.output_mw, dispatch.idle_units)) {
-    units.online_units.push_back(output_mw.has_value());
+std::vector<Coverage> screen_stations_and_lines(const Grid& grid, const CoverageInputs& inputs) {
+  std::vector<Coverage> rows;
+  for (const auto list_contingencies : {list_station_contingencies, list_splitting_lines}) {
+    std::vector<Contingency> contingencies = list_contingencies(grid, inputs.grid_state);
+    contingencies.resize(std::min(contingencies.size(), max_listed_count));
+    for (const Contingency& contingency : contingencies) {
+      rows.push_back(screen_contingency(grid, inputs, contingency,
+                                        balance_contingency(grid, inputs.grid_state, contingency)));
+    }
   }
-  const double generation_mw = std::accumulate(units.output_mw.begin(), units.output_mw.end(), 0.0);
-  double peak_mw = 0;
-  for (const Feeder& feeder : grid.feeders) {
-    peak_mw += feeder.peak_mw;
+  return rows;
+}
+
+std::shared_ptr<const ContingencyOutcome> simulate_cut(const Grid& grid,
+                                                       const SystemOptions& options,
+                                                       const CoverageInputs& inputs,
+                                                       const Coverage& coverage) {
+  std::vector<double> bus_shed_mw(grid.buses.size());
+  for (const std::uint32_t index : coverage.cut.rank_indexes) {
+    const RankedFeeder& entry = inputs.ranking[index];
+    bus_shed_mw[to_index(grid[entry.feeder].bus)] += entry.load_mw;
   }
-  stored::TableRows table;
-  set_unit_fields(grid, options, units, get_inertia_or_prior(grid, {}), table);
-  table.mutable_header()->set_load_mw(static_cast<float>(generation_mw));
-  for (const Feeder& feeder : grid.feeders) {
-    const bool is_armed = feeder.is_sheddable && feeder.peak_mw > 0;
-    table.add_rows(encode_row({.state = is_armed ? wire::FEEDER_ARMED : wire::FEEDER_DISARMED,
-                               .load_mw = feeder.peak_mw * generation_mw / peak_mw}));
+  return std::make_shared<const ContingencyOutcome>(
+      simulate_contingency(grid, options, inputs.grid_state, coverage.contingency, bus_shed_mw));
+}
+
+void apply_outcome(std::shared_ptr<const ContingencyOutcome> outcome, Coverage& coverage) {
+  if (outcome->draw_count == 0) {
+    return;
   }
-  return compute_coverage(grid, options, table.header(), units,
-                          build_ranking(table, compute_order(grid, {}, {})));
+  coverage.nadir_hz = outcome->nadir_hz;
+  coverage.state = outcome->failure_count > 0 || coverage.is_uncovered()
+                       ? CoverageState::not_covered
+                       : CoverageState::covered;
+  coverage.outcome = std::move(outcome);
+}
+
+Coverage assess_contingency(const Grid& grid, const SystemOptions& options,
+                            const CoverageInputs& inputs, const Contingency& contingency) {
+  Coverage coverage = screen_contingency(grid, inputs, contingency,
+                                         balance_contingency(grid, inputs.grid_state, contingency));
+  apply_outcome(simulate_cut(grid, options, inputs, coverage), coverage);
+  return coverage;
 }
 
 }  // namespace zomara

@@ -21,32 +21,9 @@ constexpr Duration loading_delay = 4s;
 /// The composition of the load follows the time of day, so a trip shows it only for this long.
 constexpr Duration max_load_estimate_age = 2h;
 
-bool has_similar_loading(const ModelInputs& left, const ModelInputs& right) {
-  double load_mw = 0;
-  double moved_load_mw = 0;
-  for (std::size_t bus = 0; bus < left.bus_load_mw.size(); ++bus) {
-    load_mw += std::abs(left.bus_load_mw[bus]);
-    moved_load_mw += std::abs(left.bus_load_mw[bus] - right.bus_load_mw[bus]);
-  }
-  double moved_output_mw = 0;
-  for (std::size_t unit = 0; unit < left.output_mw.size(); ++unit) {
-    moved_output_mw +=
-        std::abs(left.output_mw[unit].value_or(0) - right.output_mw[unit].value_or(0));
-  }
-  return std::max(moved_load_mw, moved_output_mw) <= max_moved_share * load_mw;
-}
-
 /// False in a table that precedes every report.
 bool has_load(const ModelInputs& inputs) {
   return std::ranges::any_of(inputs.bus_load_mw, [](double mw) { return mw != 0; });
-}
-
-bool has_same_plant(const ModelInputs& left, const ModelInputs& right) {
-  constexpr auto is_online = &std::optional<double>::has_value;
-  return std::ranges::equal(left.output_mw, right.output_mw, {}, is_online, is_online) &&
-         left.open_lines == right.open_lines && left.inertia_factor == right.inertia_factor &&
-         left.inertia_relative_sigma == right.inertia_relative_sigma &&
-         left.parameters == right.parameters && has_load(left) == has_load(right);
 }
 
 void add_trip_estimates(const stored::Inertia& inertia, GridTime time, ModelInputs& inputs) {
@@ -76,6 +53,29 @@ double compute_load_ratio(const Grid& grid, const stored::TableRows& table) {
 }
 
 }  // namespace
+
+bool has_similar_loading(const ModelInputs& left, const ModelInputs& right) {
+  double load_mw = 0;
+  double moved_load_mw = 0;
+  for (std::size_t bus = 0; bus < left.bus_load_mw.size(); ++bus) {
+    load_mw += std::abs(left.bus_load_mw[bus]);
+    moved_load_mw += std::abs(left.bus_load_mw[bus] - right.bus_load_mw[bus]);
+  }
+  double moved_output_mw = 0;
+  for (std::size_t unit = 0; unit < left.output_mw.size(); ++unit) {
+    moved_output_mw +=
+        std::abs(left.output_mw[unit].value_or(0) - right.output_mw[unit].value_or(0));
+  }
+  return std::max(moved_load_mw, moved_output_mw) <= max_moved_share * load_mw;
+}
+
+bool has_same_plant(const ModelInputs& left, const ModelInputs& right) {
+  constexpr auto is_online = &std::optional<double>::has_value;
+  return std::ranges::equal(left.output_mw, right.output_mw, {}, is_online, is_online) &&
+         left.open_lines == right.open_lines && left.inertia_factor == right.inertia_factor &&
+         left.inertia_relative_sigma == right.inertia_relative_sigma &&
+         left.parameters == right.parameters && has_load(left) == has_load(right);
+}
 
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
                                               const ModelJob& job, std::size_t thread_count) {

@@ -19,6 +19,12 @@ struct ModelSet {
 /// models.
 ModelInputs read_model_inputs(const Grid& grid, const CommittedState& state);
 
+/// Whether both have the same units online, lines in service and measured parameters.
+bool has_same_plant(const ModelInputs& left, const ModelInputs& right);
+
+/// Whether at most a tenth of the load, and of the generation, has moved.
+bool has_similar_loading(const ModelInputs& left, const ModelInputs& right);
+
 /// The newest response models, and the previous ones for relays that are still fetching them.
 class ModelLibrary {
  public:

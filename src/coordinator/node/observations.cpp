@@ -338,6 +338,14 @@ const std::string& Observations::get_storage_error() const {
   return switching_error_.empty() ? replica.get_mirror().get_error() : switching_error_;
 }
 
+std::optional<CoverageInputs> Observations::find_coverage_inputs(GridTime now) const {
+  if (get_state().tables.rows.empty()) {
+    return std::nullopt;
+  }
+  return read_coverage_inputs(*config.grid, get_state(),
+                              get_state().tables.get_current_ranking(now));
+}
+
 SwitchingContext Observations::make_switching_context(GridTime now) const {
   SwitchingContext context{.grid = config.grid, .options = config.options, .now = now};
   context.is_clock_trusted = servers.may_plan_tables;

@@ -5,6 +5,7 @@
 #include "common/protocol/telemetry_parts.hpp"
 #include "coordinator/inertia/trip_recorder.hpp"
 #include "coordinator/node/alarm_monitor.hpp"
+#include "coordinator/node/coverage_monitor.hpp"
 #include "coordinator/node/device_monitor.hpp"
 #include "coordinator/node/driver.hpp"
 #include "coordinator/node/frequency_monitor.hpp"
@@ -71,6 +72,8 @@ struct Observations {
   const CommittedState& get_state() const { return replica.get_state(); }
   const std::string& get_storage_error() const;
   SwitchingContext make_switching_context(GridTime now) const;
+  /// Empty before the first table.
+  std::optional<CoverageInputs> find_coverage_inputs(GridTime now) const;
 
   CoordinatorConfig config;
   Replica replica;
@@ -86,6 +89,7 @@ struct Observations {
   GridTime open_lines_time;
   FrequencyMonitor frequency;
   ModelLibrary models;
+  CoverageMonitor coverage;
   IncidentRecorder incidents;
   TripRecorder trips;
   std::optional<TripMeasurement> trip_measurement;  ///< The newest.

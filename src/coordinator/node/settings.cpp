@@ -197,8 +197,7 @@ SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
   preview.moved_feeder_count = count_moved_feeders(old_ranking, preview.ranking);
   wire::TableHeader header = table.header();
   header.set_reserve_credit(static_cast<float>(preview.settings.reserve_credit()));
-  preview.coverage =
-      compute_coverage(grid, options, header, read_unit_state(table), preview.ranking);
+  preview.credit_mw = get_credit_mw(header);
 
   // Settings outlast the present dispatch, so the largest unit counts at full output even while it
   // is offline. A change that blocks no further feeder cannot reduce coverage.

@@ -36,7 +36,7 @@ struct SettingsPreview {
   stored::Settings settings;
   Ranking ranking;
   std::size_t moved_feeder_count = 0;  ///< Feeders whose rank changes.
-  std::vector<UnitCoverage> coverage;
+  double credit_mw = 0;                ///< See `CoverageInputs`.
 };
 
 SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,

@@ -2,39 +2,22 @@
 #include <cmath>
 
 #include <fmt/format.h>
-#include <boost/property_tree/detail/xml_parser_utils.hpp>
 
+#include "coordinator/reports/html.hpp"
 #include "coordinator/reports/report.hpp"
 #include "coordinator/reports/svg_chart.hpp"
 
 namespace zomara {
 
-std::string_view get_report_style();
-
 namespace {
 
-using Cells = std::vector<std::string>;
-
-constexpr std::string_view primary_colour = "#14508c";
-constexpr std::string_view secondary_colour = "#7d8790";
-constexpr std::string_view limit_colour = "#b3261e";
-
-std::string escape_html(const std::string& text) {
-  return boost::property_tree::xml_parser::encode_char_entities(text);
-}
-
-std::string format_row(const Cells& cells, std::string_view tag = "td", bool is_broken = false) {
-  std::string html = is_broken ? R"(<tr class="broken">)" : "<tr>";
-  for (const std::string& cell : cells) {
-    html += fmt::format("<{0}>{1}</{0}>", tag, escape_html(cell));
-  }
-  return html + "</tr>\n";
-}
-
-std::string format_table(const Cells& headings, const std::string& rows) {
-  return rows.empty() ? "<p>None.</p>"
-                      : fmt::format("<table>{}{}</table>", format_row(headings, "th"), rows);
-}
+using html::Cells;
+using html::escape_html;
+using html::format_row;
+using html::format_table;
+using html::limit_colour;
+using html::primary_colour;
+using html::secondary_colour;
 
 std::string format_mw(std::optional<double> mw) { return mw ? fmt::format("{:.2f}", *mw) : "-"; }
 
@@ -212,15 +195,11 @@ std::string format_incident(const IncidentReport& incident, const Grid& grid,
 
 std::string format_html_report(const ReportDocument& report, const Grid& grid,
                                const SystemOptions& options) {
-  std::string html = fmt::format(
-      "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>{0}</title>\n"
-      "<style>{1}</style>\n<h1>{0}</h1>\n<p>{2}</p>\n{3}\n",
-      escape_html(report.title), get_report_style(), escape_html(report.source),
-      format_promises(report.promises));
+  std::string body = format_promises(report.promises) + '\n';
   for (const IncidentReport& incident : report.incidents) {
-    html += format_incident(incident, grid, options);
+    body += format_incident(incident, grid, options);
   }
-  return html + "</html>\n";
+  return html::format_document(report.title, report.source, body);
 }
 
 }  // namespace zomara

@@ -31,10 +31,10 @@ std::string format_page(const Json& page, const std::vector<std::string>& keys,
 }
 
 std::string format_units(const Json& units) {
-  return format_table(
-      units,
-      {"unit", "output_mw", "is_covered", "shed_mw", "feeder_count", "customer_count", "nadir_hz"},
-      "No unit is online.");
+  return format_table(units,
+                      {"unit", "output_mw", "state", "shed_mw", "feeder_count", "customer_count",
+                       "nadir_hz", "peak_hz", "reason"},
+                      "No unit is online.");
 }
 
 std::string format_program(const std::string& name, const Json& program) {
@@ -152,9 +152,26 @@ std::string format_status(const Json& status) {
 }
 
 std::string format_coverage(const Json& coverage) {
-  return format_fields(coverage.at("disarmed_reason").is_null() ? "" : "{disarmed_reason}\n",
-                       coverage) +
-         format_units(coverage.at("items"));
+  std::string pattern = coverage.at("disarmed_reason").is_null() ? "" : "{disarmed_reason}\n";
+  pattern += coverage.at("unknown_reason").is_null() ? "" : "{unknown_reason}\n";
+  return format_fields(pattern, coverage) + format_units(coverage.at("items")) + '\n' +
+         format_table(coverage.at("contingencies"),
+                      {"name", "deficit_mw", "state", "shed_mw", "customer_count",
+                       "dark_customer_count", "nadir_hz", "peak_hz", "reason"},
+                      "No station or splitting line is listed.");
+}
+
+std::string format_what_if(const Json& result) {
+  return format_fields(
+      "Loss of      {name}\n"
+      "Result       {state}\n"
+      "Reason       {reason}\n"
+      "Deficit      {deficit_mw} MW, and a surplus of {surplus_mw} MW\n"
+      "Frequency    {nadir_hz} to {peak_hz} Hz\n"
+      "Shed         {shed_mw} MW, {customer_count} customers\n"
+      "Dead island  {dark_customer_count} customers\n"
+      "Feeders      {feeders}\n",
+      result);
 }
 
 std::string format_ranked_table(const Json& page) {

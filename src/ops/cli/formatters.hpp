@@ -12,6 +12,7 @@ using Formatter = std::string (*)(const Json& response);
 
 std::string format_status(const Json& status);
 std::string format_coverage(const Json& coverage);
+std::string format_what_if(const Json& result);
 std::string format_ranked_table(const Json& page);
 std::string format_load_history(const Json& history);
 std::string format_log(const Json& page);

@@ -189,6 +189,17 @@ class ApiCluster {
     }
   }
 
+  /// Runs each coordinator's coverage jobs until none is due.
+  void simulate_coverage() {
+    for (Node& node : nodes_) {
+      Coordinator& coordinator = node.coordinator;
+      while (const std::optional<CoverageJob> job = coordinator.take_coverage_job(now)) {
+        coordinator.handle_coverage(run_coverage_job(grid, coordinator.get_config().options, *job));
+      }
+    }
+    advance_time(200ms);  // Reads share a summary for a short time.
+  }
+
   Grid grid;
   Now now{MonotonicTime(100s), GridTime(1'800'000'000s)};
   std::vector<BreakerState> breakers;
@@ -261,6 +272,9 @@ class ApiCluster {
       for (const ModelJob& job : output.model_jobs) {
         node.coordinator.handle_models(now, make_mock_models(grid, job), node.output);
       }
+    }
+    for (const auto& read : node.service.take_slow_reads()) {
+      node.service.finish_slow_read(read(), api_output_);
     }
     for (ApiResponse& response : std::exchange(api_output_, {})) {
       responses_.emplace(response.id, std::move(response.response));

@@ -88,6 +88,7 @@ TEST_F(Commissioning, ShadowedFleetCoversNothingAndAcceptsSettings) {
   for (const bool is_shadowed : {true, false}) {
     send_command("/shadow", {{"is_whole_fleet", true}, {"is_shadowed", is_shadowed}});
     advance_time(35s);
+    simulate_coverage();
     EXPECT_EQ(read_json("/coverage")["items"][0]["is_covered"], !is_shadowed);
     EXPECT_EQ(read_json("/status")["table"]["armed_count"] == 0, is_shadowed);
     EXPECT_EQ(

@@ -70,6 +70,7 @@ struct OpenApi : testing::Test, ApiCluster {
                          "rotation_period_s": 86400, "reserve_credit": 0.5},
     "/api/v1/settings/preview": {"should_rotate": true},
     "/api/v1/restore": {"mw": 5, "feeders": ["F001"], "operator": "Ana"},
+    "/api/v1/what-if": {"units": ["G02"], "lines": ["L05"], "dispatch": "peak"},
     "/api/v1/trim": {"before_s": 0},
     "/api/v1/shed": {"mw": 5},
     "/api/v1/shadow": {"feeders": ["F011"], "is_shadowed": true},

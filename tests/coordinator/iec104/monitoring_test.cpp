@@ -19,6 +19,8 @@ TEST_F(MonitoringTest, InterrogationGivesEveryPointOnceAndAgreesWithTheApi) {
   frequency_hz = 49.95F;
   open_breakers(0, 2);
   run_for(2s);
+  simulate_coverage();
+  run_for(200ms);
   TestConnection& master = open_connection(1);
   EXPECT_EQ(master.objects.front().type, 70);
   EXPECT_EQ(master.values.size(), points.get_monitored_count());

@@ -114,7 +114,8 @@ def check_interrogation(cluster, master):
                                   if point["use"] == "monitor"}
     assert abs(master.values[cluster.find_address("frequency_hz")] - 60) < 0.2
     assert 30 < master.values[cluster.find_address("armed_mw")] < 80
-    assert master.values[cluster.find_address("unit_is_covered", "Turbine")] == 1
+    covered = cluster.find_address("unit_is_covered", "Turbine")
+    master.receive_until("the largest trip is covered", lambda: master.values[covered] == 1)
 
 
 def check_certificates(cluster):

@@ -90,7 +90,7 @@ TEST(NominalFrequency, ThatContradictsTheMeasurementsArmsNothing) {
       Contains(AllOf(testing::Field(&Alarm::severity, AlarmSeverity::critical),
                      Field(&Alarm::message, testing::HasSubstr("60.0 Hz and nominal_hz is 50")))));
   const auto coverage = cluster.get_leader().get_coverage(cluster.now);
-  EXPECT_EQ(std::ranges::count(coverage, false, &UnitCoverage::is_covered), 5);
+  EXPECT_EQ(std::ranges::count_if(coverage, &Coverage::is_uncovered), 5);
 }
 
 TEST(NominalFrequency, IsNotDoubtedInAnEmergencyOrForASpikeAfterABlackout) {

@@ -4,7 +4,7 @@
 
 #include "common/core/random.hpp"
 #include "common/input/grid_files.hpp"
-#include "coordinator/node/coverage.hpp"
+#include "coordinator/state/table_archive.hpp"
 #include "coordinator/tables/ranking.hpp"
 #include "coordinator/tables/unit_tracker.hpp"
 
@@ -110,39 +110,6 @@ TEST(Ranking, SpreadsAPriceOverSubstations) {
     substations.insert(grid[ranking[index].feeder].substation);
   }
   EXPECT_GE(substations.size(), 25);
-}
-
-TEST(Coverage, PredictsTheLargestTripOfTheBuiltInGrid) {
-  const Grid grid = load_grid();
-  const std::vector<UnitCoverage> units = compute_coverage(grid, {}, grid.dispatches.front());
-  ASSERT_EQ(units.size(), 14);
-  EXPECT_TRUE(std::ranges::all_of(units, &UnitCoverage::is_covered));
-  EXPECT_NEAR(units[0].shed_mw, 170, 2);
-  EXPECT_NEAR(units[0].nadir_hz, 50 - 1.6 * 0.25, 0.02);  // The calibrated RoCoF for 250 ms.
-}
-
-TEST(Coverage, StopsAtAFeederThatWouldPassTheTolerance) {
-  Grid grid = load_grid();
-  Feeder& feeder = *std::ranges::find(grid.feeders, 0, &Feeder::continuity_price);
-  feeder.continuity_price = 0.5;
-  feeder.peak_mw = 90;
-  const std::vector<UnitCoverage> units = compute_coverage(grid, {}, grid.dispatches.front());
-  EXPECT_TRUE(units[0].is_covered);
-  EXPECT_EQ(units[1].output_mw, 110);
-  EXPECT_EQ(units[1].feeder_count, 39);
-  EXPECT_FALSE(units[1].is_covered);
-}
-
-TEST(Coverage, ReportsTooLittleSheddableLoad) {
-  Grid grid = load_grid();
-  for (Feeder& feeder : grid.feeders) {
-    feeder.is_sheddable = feeder.continuity_price == 0;
-  }
-  const std::vector<UnitCoverage> units = compute_coverage(grid, {}, grid.dispatches.front());
-  EXPECT_FALSE(units.front().is_covered);
-  EXPECT_LT(units.front().nadir_hz, 48.8);
-  EXPECT_EQ(units.front().feeder_count, 40);
-  EXPECT_TRUE(units.back().is_covered);
 }
 
 }  // namespace

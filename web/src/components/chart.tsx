@@ -16,6 +16,8 @@ export interface ChartOptions {
   /** Maps the range of the data, which is null without samples, to that of the axis. */
   getRange: (minimum: number | null, maximum: number | null) => [number, number];
   drawOverlay?: (plot: uPlot) => void;
+  /** The times are seconds after an event, and not dates. */
+  hasRelativeTime?: boolean;
 }
 
 /** Labels midnight with its date. */
@@ -23,7 +25,9 @@ function formatTick(timeS: number) {
   return timeS % (24 * HOUR_S) === 0 ? formatTime(timeS).slice(0, 10) : formatTimeOfDay(timeS);
 }
 
-function createPlot({ unit, series, getRange, drawOverlay }: ChartOptions, parent: HTMLElement) {
+function createPlot(options: ChartOptions, parent: HTMLElement) {
+  const { unit, series, getRange, drawOverlay, hasRelativeTime } = options;
+  const formatSeconds = (timeS: number) => formatNumber(timeS, 2, "s");
   const axis = {
     stroke: getColor("muted"),
     grid: { stroke: getColor("background"), width: 1 },
@@ -34,11 +38,24 @@ function createPlot({ unit, series, getRange, drawOverlay }: ChartOptions, paren
       width: 0,
       height: 0,
       cursor: { y: false, drag: { x: false } },
-      scales: { y: { range: (_, minimum, maximum) => getRange(minimum, maximum) } },
+      scales: {
+        x: { time: !hasRelativeTime },
+        y: { range: (_, minimum, maximum) => getRange(minimum, maximum) },
+      },
       tzDate: (timeS) => uPlot.tzDate(new Date(timeS * 1000), "Etc/UTC"),
-      axes: [{ ...axis, size: 26, space: 90, values: (_, times) => times.map(formatTick) }, axis],
+      axes: [
+        {
+          ...axis,
+          size: 26,
+          space: 90,
+          values: (_, times) => times.map(hasRelativeTime ? formatSeconds : formatTick),
+        },
+        axis,
+      ],
       series: [
-        { label: "UTC", value: (_, timeS) => formatTime(timeS, "ms") },
+        hasRelativeTime
+          ? { label: "Time", value: (_, timeS) => formatSeconds(timeS) }
+          : { label: "UTC", value: (_, timeS) => formatTime(timeS, "ms") },
         ...series.map((entry): uPlot.Series => ({
           stroke: getColor("text"),
           width: 1.5,

@@ -56,3 +56,19 @@ export function FrequencyChart({ samples }: { samples: Sample[] }) {
     />
   );
 }
+
+interface Envelope {
+  period_s: number;
+  min_hz: number[];
+  max_hz: number[];
+}
+
+export function EnvelopeChart({ envelope }: { envelope: Envelope }) {
+  const { grid } = useSession();
+  const options = useMemo(() => {
+    const series = ["Lowest", "Highest"].map((label) => ({ label, points: { show: false } }));
+    return { ...makeOptions(grid), series, hasRelativeTime: true };
+  }, [grid]);
+  const timesS = envelope.min_hz.map((_, index) => index * envelope.period_s);
+  return <Chart options={options} data={[timesS, envelope.min_hz, envelope.max_hz]} />;
+}

@@ -9,6 +9,18 @@ import { isTableOverdue } from "../time";
 
 type UnitCoverage = Schemas["UnitCoverage"];
 
+type Contingency = Schemas["ContingencyCoverage"];
+
+export function CoverageState({ row }: { row: Pick<Contingency, "state" | "reason"> }) {
+  if (row.state === "covered") return <>yes</>;
+  if (row.state === "unknown") return <span class="muted">unknown</span>;
+  return (
+    <span title={row.reason ?? undefined}>
+      <Badge severity="critical">NO</Badge>
+    </span>
+  );
+}
+
 /** A value that differs from the one in `baseline` is shown as "old → new". */
 export function CoverageTable({
   units,
@@ -43,10 +55,7 @@ export function CoverageTable({
     makeColumn("Customers", (row) => formatCount(row.customer_count)),
     makeColumn("To rank", (row) => formatCount(row.last_rank)),
     makeColumn("Nadir Hz", (row) => formatNumber(row.nadir_hz, 2)),
-    {
-      title: "Covered",
-      renderCell: (row) => (row.is_covered ? "yes" : <Badge severity="critical">NO</Badge>),
-    },
+    { title: "Covered", renderCell: (row) => <CoverageState row={row} /> },
   ];
   return (
     <DataTable
@@ -62,14 +71,36 @@ function CoverageVerdict({ poll }: { poll: Poll<Schemas["Coverage"]> }) {
   const { status } = useStatus();
   const { isStale } = usePollAge(poll);
   const units = poll.data?.items ?? [];
-  const uncovered = units.filter((row) => !row.is_covered).map((row) => row.unit);
+  const uncovered = units.filter((row) => row.state === "not_covered").map((row) => row.unit);
   if (poll.data?.disarmed_reason)
     return <Badge severity="critical">No: {poll.data.disarmed_reason}</Badge>;
   if (uncovered.length > 0) return <Badge severity="critical">No: {formatNames(uncovered)}</Badge>;
-  if (isStale || status.as_of_s === null || isTableOverdue(status) || units.length === 0) {
+  if (poll.data?.unknown_reason)
+    return <Badge severity="warning">Unknown: {poll.data.unknown_reason}</Badge>;
+  const isSimulated = units.length > 0 && units.every((row) => row.state === "covered");
+  if (isStale || status.as_of_s === null || isTableOverdue(status) || !isSimulated) {
     return <Badge severity="warning">Unknown</Badge>;
   }
   return <span>Yes, for the trip of any online unit</span>;
+}
+
+/** They exceed the promise of a single unit's trip, so they are shown without colour. */
+function LargerContingencies({ rows }: { rows: Contingency[] }) {
+  const texts = { not_covered: "Not covered", unknown: "Unknown", covered: "Covered" };
+  return (
+    <details>
+      <summary>
+        Whole stations and splitting lines: {rows.filter((row) => row.state === "covered").length}{" "}
+        of {rows.length} covered
+      </summary>
+      {rows.map((row) => (
+        <div key={row.name}>
+          {row.name}: {texts[row.state]}
+          {row.reason && `, ${row.reason}`}
+        </div>
+      ))}
+    </details>
+  );
 }
 
 export function CoveragePanel() {
@@ -80,6 +111,9 @@ export function CoveragePanel() {
       poll={poll}
       controls={poll.data && <CoverageVerdict poll={poll} />}
     >
+      {poll.data?.contingencies?.length ? (
+        <LargerContingencies rows={poll.data.contingencies} />
+      ) : null}
       <CoverageTable units={poll.data?.items} />
     </Panel>
   );

@@ -1,0 +1,3 @@
+zomara_add_library(contingency PUBLIC zomara::training)
+zomara_optimize_numerics(contingency)
+zomara_exempt_from_asan(zomara_contingency)

@@ -1,0 +1,1 @@
+zomara_add_test(assessment zomara::assessment zomara::input)
