@@ -147,7 +147,7 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
        reservation.is_block_running) &&
       age < ShedSchedule::incident_count - completion_count;
   const wire::TableHeader& header = estimator.get_header();
-  request.target_mw = incident_.net.mean_mw -
+  request.target_mw = incident_.net.mean_mw + incident_.extra_mw -
                       std::clamp(tolerable_mw - incident_.net.sigma_mw, 0.0,
                                  may_postpone ? max_postponed_share * deficit_mw : 0) -
                       header.reserve_credit() * header.dependable_reserve_mw();

@@ -18,6 +18,8 @@ class CutPlanner {
   /// Whether a round may be needed soon.
   bool is_disturbed(const DeficitEstimator& estimator) const;
 
+  bool is_shedding() const { return incident_.phase == IncidentDeficit::Phase::shedding; }
+
   /// Whether the newest sample has released a loss.
   bool has_new_loss(const DeficitEstimator& estimator) const;
 

@@ -49,6 +49,7 @@ SampleIndex find_settled_index(const DeficitEstimator& estimator) {
   const std::deque<PowerStep>& steps = estimator.get_steps();
   const auto step = std::find_if(steps.rbegin(), steps.rend(), [&](const PowerStep& item) {
     return item.kind == PowerStep::Kind::fault || item.kind == PowerStep::Kind::cleared ||
+           item.kind == PowerStep::Kind::split ||
            std::abs(item.size.mean_mw) > 2 * estimator.get_resolution_mw();
   });
   return std::max(step == steps.rend() ? 0 : step->last_index + 1,
@@ -123,7 +124,8 @@ class NeedMeasurement {
   /// A voltage collapse relieves so much load that frequency does not fall until machines slip.
   /// That load is shed, because an over-shed is better than a blackout.
   double size_voltage_mw() const {
-    if (!is_shedding() || !is_voltage_collapsing(estimator_, schedule_)) {
+    // An island with a surplus sheds nothing.
+    if (incident_.released_mw <= 0 || !is_voltage_collapsing(estimator_, schedule_)) {
       return 0;
     }
     const double dip_pu = 1 - trace_.get_means().get_point(now_).voltage_pu;

@@ -128,6 +128,7 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   if (step.kind == Kind::split) {
     add_loss(step.first_index - 1, step.first_index, mw, tally);
     tally.trip_variance += std::pow(step.size.sigma_mw, 2);
+    tally.incident.extra_mw = step.extra_mw;
     return;
   }
   // A unit that telemetry has taken out of the model had stopped earlier, and changes no power.

@@ -1,16 +1,41 @@
 #include "concentrator/decision/island_monitor.hpp"
 
+#include <numeric>
+
 namespace zomara {
 namespace {
 
 /// In MW s/Hz. A machine of 100 kVA has more.
 constexpr double min_inertia = 0.01;
 
+/// Two buses of one island differ by their swing, and by the fall in one sample.
+constexpr float max_neighbor_difference_hz = 0.1F;
+
+/// The lowest frequency on which two adjacent buses agree, among those that `trace` ignores, or
+/// NaN. They may be an island that has not been found, whose fixed stages no summary may block.
+float find_excluded_deviation_hz(const Grid& grid, const FleetTrace& trace, const BusFrame& frame) {
+  float lowest_hz = NAN;
+  for (const Line& line : grid.lines) {
+    const std::size_t from = to_index(line.from_bus);
+    const std::size_t to = to_index(line.to_bus);
+    if (trace.is_excluded(from) && trace.is_excluded(to) &&
+        std::abs(frame.deviations_hz[from] - frame.deviations_hz[to]) <
+            max_neighbor_difference_hz) {
+      lowest_hz = std::fmin(lowest_hz, frame.deviations_hz[from]);
+    }
+  }
+  return lowest_hz;
+}
+
 }  // namespace
 
 IslandMonitor::IslandMonitor(const Grid& whole, const SystemOptions& options,
                              std::vector<std::size_t> buses)
-    : grid_(whole, std::move(buses)), estimator_(grid_.get_grid(), options), planner_(options) {
+    : schedule_(options),
+      grid_(whole, std::move(buses)),
+      estimator_(grid_.get_grid(), options),
+      detector_(options),
+      planner_(options) {
   for (const Feeder& feeder : whole.feeders) {
     has_feeder_.push_back(grid_.find_bus(feeder.bus).has_value());
   }
@@ -43,9 +68,36 @@ void IslandMonitor::continue_from(const IslandMonitor& parent,
   estimator_.continue_from(parent.estimator_, std::move(own_frames));
 }
 
+/// The promise is for the import, so that sets the tolerance. Within it, the cut aims at what the
+/// island lacks.
+void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& deficit,
+                              bool follows_loss) {
+  if (!estimator_.has_samples()) {
+    return;
+  }
+  const auto& [import, imbalance, supply_mw] = deficit;
+  const double inertia = estimator_.get_swing_model().get_inertia(estimator_.get_newest_index());
+  const double safe_mw = imbalance.mean_mw + schedule_.get_safe_surplus_mw(inertia);
+  // An import omits what an unfinished incident has left.
+  PowerEstimate size = imbalance;
+  if (!follows_loss) {
+    size.mean_mw = std::min(std::clamp(imbalance.mean_mw, import.mean_mw - import.sigma_mw / 2,
+                                       import.mean_mw + import.sigma_mw / 2),
+                            safe_mw);
+  }
+  const double aim_mw =
+      std::min(imbalance.mean_mw, std::midpoint(size.mean_mw, add_tolerance(size.mean_mw)));
+  estimator_.add_split({.first_index = onset_index,
+                        .size = size,
+                        .supply_mw = supply_mw,
+                        .extra_mw = std::max(0.0, aim_mw - size.mean_mw)});
+}
+
 std::optional<GridSplit> IslandMonitor::add_frame(const GridFrame& frame) {
   const GridFrame own_frame = grid_.restrict_frame(frame);
   estimator_.add_frame(own_frame);
+  excluded_deviation_hz_ =
+      find_excluded_deviation_hz(grid_.get_grid(), estimator_.get_trace(), own_frame.buses);
   return detector_.add_frame(own_frame, estimator_, open_lines_);
 }
 
@@ -63,7 +115,7 @@ std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,
   }
   std::optional<wire::IncidentSummary> summary =
       planner_.plan_round(now, estimator_, ledger, has_feeder_);
-  estimator_.set_unread_load(planner_.get_unread_load());
+  estimator_.set_unread_load(grid_.restrict_load(planner_.get_unread_load()));
   // Only the highest live round is sent, so the ledger must not count a lower one.
   const bool is_superseded = summary && now < to_grid_time(get_round().expiry_ns()) &&
                              (summary->round().rank() < get_round().rank() ||
@@ -98,7 +150,8 @@ bool IslandMonitor::adopt_round(GridTime now, const wire::IncidentSummary& summa
 
 wire::IncidentSummary IslandMonitor::make_summary() const {
   wire::IncidentSummary summary = summary_;
-  summary.set_deviation_hz(estimator_.get_trace().get_lowest_deviation_hz());
+  summary.set_deviation_hz(
+      std::fmin(estimator_.get_trace().get_lowest_deviation_hz(), excluded_deviation_hz_));
   return summary;
 }
 

@@ -22,9 +22,8 @@ class IslandMonitor {
   /// Takes over from `parent` at the newest of `frames`.
   void continue_from(const IslandMonitor& parent, const std::deque<GridFrame>& frames);
 
-  void add_split(SampleIndex onset_index, PowerEstimate deficit) {
-    estimator_.add_split(onset_index, deficit);
-  }
+  /// The island began at `onset_index`. `follows_loss` means that its parent was still shedding.
+  void add_split(SampleIndex onset_index, const IslandDeficit& deficit, bool follows_loss);
 
   /// Returns a split of this island, whose sides are by its own buses.
   std::optional<GridSplit> add_frame(const GridFrame& frame);
@@ -44,6 +43,7 @@ class IslandMonitor {
     return estimator_.has_samples() && planner_.is_disturbed(estimator_);
   }
   bool has_machine() const;
+  bool is_shedding() const { return planner_.is_shedding(); }
   bool has_new_loss() const { return planner_.has_new_loss(estimator_); }
   const IslandGrid& get_grid() const { return grid_; }
   const DeficitEstimator& get_estimator() const { return estimator_; }
@@ -52,6 +52,7 @@ class IslandMonitor {
   const std::vector<std::uint32_t>& get_substations() const { return substations_; }
 
  private:
+  ShedSchedule schedule_;
   IslandGrid grid_;
   std::vector<bool> has_feeder_;  ///< By feeder of the whole grid.
   std::vector<std::uint32_t> substations_;
@@ -60,6 +61,7 @@ class IslandMonitor {
   SplitDetector detector_;
   CutPlanner planner_;
   wire::IncidentSummary summary_;
+  float excluded_deviation_hz_ = NAN;
 };
 
 }  // namespace zomara

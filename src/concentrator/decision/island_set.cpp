@@ -88,9 +88,9 @@ void IslandSet::split_island(std::size_t index, const GridSplit& split) {
     buses.at(split.sides[bus]).push_back(parent->get_grid().get_buses()[bus]);
   }
   monitors_[index] = make_monitor(std::move(buses[0]), *parent);
-  monitors_[index]->add_split(split.onset_index, split.deficits[0]);
+  monitors_[index]->add_split(split.onset_index, split.deficits[0], parent->is_shedding());
   monitors_.push_back(make_monitor(std::move(buses[1]), *parent));
-  monitors_.back()->add_split(split.onset_index, split.deficits[1]);
+  monitors_.back()->add_split(split.onset_index, split.deficits[1], parent->is_shedding());
 }
 
 void IslandSet::join_islands() {
@@ -108,7 +108,7 @@ void IslandSet::join_islands() {
                          std::back_inserter(buses));
       from = make_monitor(std::move(buses), from->has_machine() ? *from : *to);
       // The earlier samples do not balance, and what imbalance remains shows in the frequency.
-      from->add_split(readings.index, {});
+      from->add_split(readings.index, {}, true);
       to.reset();
       std::erase(monitors_, nullptr);
     }
@@ -149,15 +149,14 @@ bool IslandSet::adopt_rounds(GridTime now, const wire::IncidentSummary& summary,
   return is_adopted;
 }
 
-wire::IncidentSummary IslandSet::make_summary() const {
+std::optional<wire::IncidentSummary> IslandSet::make_summary() const {
   wire::IncidentSummary summary = monitors_.front()->make_summary();
   for (const auto& island : std::span(monitors_).subspan(1)) {
     add_island_summary(island->make_summary(), island->get_substations(), summary);
   }
   // Relays then decide alone, rather than follow the round of another island.
   if (summary.islands_size() > 0 && summary.ByteSizeLong() > max_summary_size) {
-    summary.Clear();
-    summary.set_is_split(true);
+    return std::nullopt;
   }
   return summary;
 }

@@ -14,8 +14,8 @@ constexpr double min_fall_share = 0.04;
 
 }  // namespace
 
-/// The second signal is the flow out of the unit's bus, by the relays' angles. Where a fault hides
-/// that, it is the fall of frequency, or the balance after the clearing.
+/// The second signal is the flow out of the unit's bus, by the relays' angles. Where a fault or a
+/// split hides that, it is the fall of frequency, or the balance after the clearing.
 bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex newest = history.back().index;
@@ -40,7 +40,7 @@ bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
   if (newest - claim.index < schedule_.jump_count) {
     return false;
   }
-  if (is_in_fault()) {
+  if (is_in_fault() || follows_split(claim.index, schedule_.jump_count)) {
     const double fall_hz_per_s =
         get_trace().get_means().find_fall_hz_per_s(claim.index + 2, newest).value_or(0);
     return newest - claim.index >= schedule_.confirmation_count &&

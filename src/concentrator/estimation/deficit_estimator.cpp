@@ -91,6 +91,9 @@ void DeficitEstimator::fit_steps() {
       const PowerEstimate& level = result_.fit.earlier_levels[jump];
       step.supply_mw = supply_sigmas * level.sigma_mw -
                        level.mean_mw / (level.mean_mw < 0 ? min_delivered_share : 1);
+      if (follows_split(step.first_index, ShedSchedule::incident_count)) {
+        step.supply_mw = std::min(step.supply_mw, steps_.front().supply_mw);
+      }
     }
   }
 }
@@ -239,19 +242,20 @@ void DeficitEstimator::continue_from(const DeficitEstimator& parent,
   }
 }
 
-void DeficitEstimator::add_split(SampleIndex onset_index, PowerEstimate deficit) {
-  if (!has_samples()) {
-    return;
-  }
+void DeficitEstimator::add_split(PowerStep step) {
+  step.kind = Kind::split;
   // No earlier sample balances, because the tie lines were closed.
-  steps_.push_back({.kind = Kind::split,
-                    .before_index = recorder_.get_history().front().index - 1,
-                    .first_index = onset_index,
-                    .last_index = get_newest_index() - 1,
-                    .size = deficit,
-                    .may_return = false,
-                    .is_final = true});
+  step.before_index = recorder_.get_history().front().index - 1;
+  step.last_index = get_newest_index() - 1;
+  step.may_return = false;
+  step.is_final = true;
+  steps_.push_back(std::move(step));
   fit_steps();
+}
+
+bool DeficitEstimator::follows_split(SampleIndex index, int count) const {
+  return !steps_.empty() && steps_.front().kind == Kind::split &&
+         index - steps_.front().last_index <= count;
 }
 
 void DeficitEstimator::add_frame(GridFrame frame) {
@@ -267,8 +271,10 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   std::ranges::copy(frame.rereads, std::back_inserter(rereads_));
   std::erase_if(rereads_,
                 [&](const Reread& reread) { return newest - reread.index > retention_count; });
-  const bool is_upset = is_in_fault() || (!steps_.empty() && steps_.back().kind == Kind::cleared &&
-                                          newest <= steps_.back().last_index + 1);
+  // A split and its shed move a small island's machines as far as a fault does.
+  const bool is_upset = follows_split(newest, ShedSchedule::lasting_loss_count) || is_in_fault() ||
+                        (!steps_.empty() && steps_.back().kind == Kind::cleared &&
+                         newest <= steps_.back().last_index + 1);
   if (!recorder_.add_frame(std::move(frame), is_upset)) {
     return;
   }

@@ -26,8 +26,9 @@ class DeficitEstimator {
   /// of this island. `parent` has had the same frames of a grid that was split or has rejoined.
   void continue_from(const DeficitEstimator& parent, std::vector<GridFrame> frames);
 
-  /// The island began at `onset_index` with `deficit`, which includes every earlier event.
-  void add_split(SampleIndex onset_index, PowerEstimate deficit);
+  /// The island began with `step`, whose size includes every earlier event. It needs its
+  /// `first_index`, `size`, `supply_mw` and `extra_mw`, and the estimator needs a sample.
+  void add_split(PowerStep step);
 
   /// The sum of the steps that ended at most a fault's duration before sample `index`, or later.
   PowerEstimate sum_recent_steps(SampleIndex index) const;
@@ -97,6 +98,8 @@ class DeficitEstimator {
   };
 
   Response measure_response(SampleIndex last, int count) const;
+  /// Whether the island was found at most `count` samples before `index`.
+  bool follows_split(SampleIndex index, int count) const;
   void update_models();
   void fit_steps();
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);

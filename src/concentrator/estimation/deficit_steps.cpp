@@ -60,7 +60,7 @@ void DeficitEstimator::begin_step(Kind kind, SampleIndex first_index) {
     first_index = std::max(first_index, before_index + 1);
   }
   const bool follows_fault = std::ranges::any_of(steps_, [&](const PowerStep& step) {
-    return step.kind == Kind::cleared &&
+    return (step.kind == Kind::cleared || step.kind == Kind::split) &&
            first_index - step.last_index < ShedSchedule::lasting_loss_count;
   });
   steps_.push_back({.kind = kind,

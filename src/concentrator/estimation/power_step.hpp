@@ -26,7 +26,8 @@ struct PowerStep {
   bool follows_fault = false;  ///< It came with a fault, or while the grid still swung from one.
   PowerEstimate size;          ///< Positive for a loss. It lasts until the next step begins.
   double supply_mw = 0;        ///< An upper bound of the unmetered generation before it.
-  double site_mw = 0;  ///< The part of that which goes on at its bus, or loads the same lines.
+  double site_mw = 0;   ///< The part of that which goes on at its bus, or loads the same lines.
+  double extra_mw = 0;  ///< Of a split: what the island should shed beyond `size`, if it may.
   std::vector<std::size_t> zone;  ///< The buses of which one has it, if the flows show that.
   std::optional<std::size_t> likely_bus;  ///< The best guess, even if they do not.
   std::vector<std::uint32_t> candidates;  ///< Unmetered units whose trips the flows allow.

@@ -5,7 +5,8 @@ namespace {
 
 // Standard errors, each as a share of the quantity that it names.
 constexpr double output_error_share = 0.006;
-constexpr double load_error_share = 0.01;  // Of each bus.
+constexpr double load_error_share = 0.01;       // Of each bus.
+constexpr double unmeasured_load_share = 0.03;  // Besides its response to voltage.
 constexpr double line_loss_error_share = 0.4;
 constexpr double modelled_swing_error_share = 0.15;
 
@@ -15,15 +16,15 @@ double get_setpoint_mw(const UnitValues& values) {
 
 }  // namespace
 
-IslandBalance::IslandBalance(const BalanceContext& context, const std::vector<std::uint8_t>& sides,
+IslandBalance::IslandBalance(const BalanceContext& context, std::vector<std::uint8_t> sides,
                              const BalanceSample& reference)
-    : context_(context), sides_(sides), reference_(reference) {
+    : context_(context), sides_(std::move(sides)), reference_(reference) {
   const Eigen::VectorXd injections_mw = sum_injections_mva(context, reference).real();
   const Eigen::VectorXd angles_rad =
       context.network.solve_angles_rad(injections_mw, reference.loads_mw);
   // The whole grid balances, so each side takes a share of the mismatch by its variance.
-  double mismatch_mw =
-      injections_mw.sum() - context.network.compute_losses_mw(angles_rad, reference.voltages_pu);
+  tie_losses_mw_ = context.network.compute_losses_mw(angles_rad, reference.voltages_pu);
+  const double mismatch_mw = injections_mw.sum() - tie_losses_mw_;
   std::array<double, 2> variances{};
   for (std::size_t unit = 0; unit < reference.units.size(); ++unit) {
     variances.at(get_side(unit)) +=
@@ -33,16 +34,18 @@ IslandBalance::IslandBalance(const BalanceContext& context, const std::vector<st
     // An infinite voltage at either end leaves a line out.
     Eigen::VectorXd voltages_pu = reference.voltages_pu;
     for (Eigen::Index bus = 0; bus < voltages_pu.size(); ++bus) {
-      if (sides[bus] == side) {
+      if (sides_[bus] == side) {
         variances.at(side) += std::pow(load_error_share * reference.loads_mw[bus], 2);
       } else {
         voltages_pu[bus] = std::numeric_limits<double>::infinity();
       }
     }
     losses_.at(side).mean_mw = context.network.compute_losses_mw(angles_rad, voltages_pu);
+    tie_losses_mw_ -= losses_.at(side).mean_mw;
     variances.at(side) += std::pow(line_loss_error_share * losses_.at(side).mean_mw, 2);
   }
   const double variance = variances[0] + variances[1] + 1e-6;
+  supply_mw_ = std::max(0.0, 3 * std::sqrt(variance) - mismatch_mw / min_delivered_share);
   // A larger mismatch is generation with no meter, which may be on either side.
   const double unplaced_mw = std::max(0.0, std::abs(mismatch_mw) - 3 * std::sqrt(variance));
   for (std::size_t side = 0; side < losses_.size(); ++side) {
@@ -59,7 +62,10 @@ std::array<PowerEstimate, 2> IslandBalance::measure_exports(const BalanceSample&
     PowerEstimate& side = exports.at(sides_[bus]);
     side.mean_mw += injections_mw[bus];
     side.sigma_mw = std::hypot(
-        side.sigma_mw, (sample.is_missing[bus] ? 0.2 : load_error_share) * sample.loads_mw[bus]);
+        side.sigma_mw, load_error_share * sample.loads_mw[bus],
+        sample.is_missing[bus]
+            ? (unmeasured_load_share + std::abs(1 - sample.voltages_pu[bus])) * sample.loads_mw[bus]
+            : 0.0);
   }
   for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
     const UnitOutput output = context_.units.get_output(sample, unit);
@@ -78,7 +84,16 @@ std::array<PowerEstimate, 2> IslandBalance::measure_exports(const BalanceSample&
   return exports;
 }
 
-std::array<PowerEstimate, 2> IslandBalance::estimate_deficits(SampleIndex index) const {
+std::array<PowerEstimate, 2> IslandBalance::measure_imports(const BalanceSample& sample,
+                                                            std::size_t measured_side) const {
+  const PowerEstimate exported = measure_exports(sample).at(measured_side);
+  std::array<PowerEstimate, 2> imports;
+  imports.at(measured_side) = {-exported.mean_mw, exported.sigma_mw};
+  imports.at(1 - measured_side) = {exported.mean_mw - tie_losses_mw_, exported.sigma_mw};
+  return imports;
+}
+
+std::array<PowerEstimate, 2> IslandBalance::estimate_imbalances(SampleIndex index) const {
   std::array<PowerEstimate, 2> deficits = losses_;
   const BalanceHistory& history = context_.history;
   const BalanceSample& onset =

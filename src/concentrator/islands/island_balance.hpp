@@ -9,17 +9,27 @@ namespace zomara {
 /// The power balance of each of two sides of a grid.
 class IslandBalance {
  public:
-  /// `sides` is by bus, and `reference` is a sample from before the disturbance. All three
-  /// arguments must outlive the object.
-  IslandBalance(const BalanceContext& context, const std::vector<std::uint8_t>& sides,
+  /// `sides` is by bus, and `reference` is a sample from before the disturbance. `context` and
+  /// `reference` must outlive the object.
+  IslandBalance(const BalanceContext& context, std::vector<std::uint8_t> sides,
                 const BalanceSample& reference);
 
   /// By side: its units' electrical output, less its feeders and losses.
   std::array<PowerEstimate, 2> measure_exports(const BalanceSample& sample) const;
 
+  /// By side: what it receives from the other, by the export of `measured_side`.
+  std::array<PowerEstimate, 2> measure_imports(const BalanceSample& sample,
+                                               std::size_t measured_side) const;
+
   /// By side: its losses and the feeders that were closed at sample `index`, less the setpoints of
   /// the units that still run. No sample of the disturbance sizes it.
-  std::array<PowerEstimate, 2> estimate_deficits(SampleIndex index) const;
+  std::array<PowerEstimate, 2> estimate_imbalances(SampleIndex index) const;
+
+  /// An upper bound of the unmetered generation of both sides.
+  double get_supply_mw() const { return supply_mw_; }
+
+  const std::vector<std::uint8_t>& get_sides() const { return sides_; }
+  SampleIndex get_reference_index() const { return reference_.index; }
 
  private:
   std::size_t get_side(std::size_t unit) const {
@@ -27,11 +37,13 @@ class IslandBalance {
   }
 
   const BalanceContext& context_;
-  const std::vector<std::uint8_t>& sides_;
+  std::vector<std::uint8_t> sides_;
   const BalanceSample& reference_;
   /// By side: what its units gave at `reference_` beyond its feeders and exports. That is its line
   /// losses, less any unmetered generation.
   std::array<PowerEstimate, 2> losses_;
+  double supply_mw_ = 0;
+  double tie_losses_mw_ = 0;  ///< Of the lines between the sides, at `reference_`.
 };
 
 }  // namespace zomara

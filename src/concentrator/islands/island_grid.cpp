@@ -102,4 +102,11 @@ GridFrame IslandGrid::restrict_frame(const GridFrame& frame) const {
   return result;
 }
 
+UnreadLoad IslandGrid::restrict_load(UnreadLoad load) const {
+  for (const auto& [bus, mw] : std::exchange(load.bus_mw, {})) {
+    load.bus_mw[indexes_[bus].value()] = mw;
+  }
+  return load;
+}
+
 }  // namespace zomara

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "concentrator/estimation/balance_fitter.hpp"
 #include "concentrator/facts/frame_builder.hpp"
 #include "model/signatures/response_model.pb.h"
 
@@ -23,6 +24,7 @@ class IslandGrid {
   wire::TableHeader restrict_header(wire::TableHeader header, const wire::GridModel& whole_model,
                                     const GridFrame& whole_frame) const;
   GridFrame restrict_frame(const GridFrame& frame) const;
+  UnreadLoad restrict_load(UnreadLoad load) const;
 
  private:
   bool has_unit(std::size_t unit) const { return find_bus(whole_->units[unit].bus).has_value(); }

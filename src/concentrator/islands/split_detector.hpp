@@ -1,17 +1,8 @@
 #pragma once
 
-#include <array>
-
-#include "concentrator/estimation/deficit_estimator.hpp"
+#include "concentrator/islands/split_sizing.hpp"
 
 namespace zomara {
-
-/// A grid has become two islands.
-struct GridSplit {
-  std::vector<std::uint8_t> sides;  ///< By bus: 0 or 1.
-  SampleIndex onset_index = 0;
-  std::array<PowerEstimate, 2> deficits;  ///< By side: its load and losses, less its generation.
-};
 
 /// Finds a split from the relays' frequencies alone. Across a closed line, a difference of
 /// frequency changes the flow, and the units on both sides answer that. So lines are open if the
@@ -20,6 +11,9 @@ class SplitDetector {
  public:
   /// A side's exchange is compared with that of this many samples earlier, before any line opened.
   static constexpr int reference_count = count_samples(2500ms);
+
+  explicit SplitDetector(const SystemOptions& options)
+      : jump_count_(ShedSchedule(options).jump_count) {}
 
   /// Call it for each frame, after `estimator` has had it. `open_lines` ascend.
   std::optional<GridSplit> add_frame(const GridFrame& frame, const DeficitEstimator& estimator,
@@ -32,12 +26,13 @@ class SplitDetector {
     std::vector<bool> is_measured;
   };
 
-  std::optional<GridSplit> find_slip(const BalanceContext& context,
-                                     std::span<const std::uint32_t> open_lines) const;
+  std::optional<GridSplit> find_slip(const DeficitEstimator& estimator,
+                                     std::span<const std::uint32_t> open_lines, int count) const;
   std::optional<GridSplit> find_dead_buses(const DeficitEstimator& estimator) const;
-  double compute_slip_mw(const Line& line, const BalanceSample& sample) const;
+  double compute_slip_mw(const Line& line, const BalanceSample& sample, int count) const;
   SampleIndex find_onset(const Line& line) const;
 
+  int jump_count_;
   std::deque<Reading> readings_;
   std::vector<int> dead_counts_;  ///< By bus: the samples for which its relays have had no voltage.
 };

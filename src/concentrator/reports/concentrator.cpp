@@ -5,7 +5,6 @@
 #include "common/protocol/arena_message.hpp"
 #include "common/protocol/meter_reading.hpp"
 #include "concentrator/decision/fleet_monitor.hpp"
-#include "concentrator/reports/island_detector.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
 #include "concentrator/reports/meter_statistics.hpp"
 #include "concentrator/reports/model_cache.hpp"
@@ -37,7 +36,6 @@ class Concentrator::Implementation {
         log_(grid, coordinators_),
         sensors_(grid.feeders.size()),
         meters_(grid.units.size()),
-        islands_(grid, options),
         summaries_(grid, shard_, index, server_counts.concentrator_count),
         trace_(grid) {}
 
@@ -59,7 +57,6 @@ class Concentrator::Implementation {
 
   /// The most urgent messages enter the outbox first.
   void handle_timer(Now now, Outbox& outbox) {
-    const std::size_t first_index = outbox.size();
     if (const auto contents = cache_.take_restored_contents(now.grid)) {
       for (const auto& slice : contents->slices) {
         monitor_.handle_slice(now.grid, slice);
@@ -67,8 +64,6 @@ class Concentrator::Implementation {
       set_model(contents->model);
     }
     monitor_.handle_timer(now.grid, outbox);
-    islands_.read_reports(now.grid, shard_);
-    islands_.annotate_summaries(std::span(outbox).subspan(first_index));
     log_.handle_timer(now.grid, outbox);
     tables_.send_slices(now.grid, timer_period, shard_, outbox);
     tables_.resend_slices(now.grid, shard_, outbox);
@@ -83,7 +78,6 @@ class Concentrator::Implementation {
   }
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
-    const std::size_t first_index = outbox.size();
     bool is_valid = false;
     if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
       is_valid = handle_relay_message(now, FeederId{sender.index}, message, outbox);
@@ -94,7 +88,6 @@ class Concentrator::Implementation {
     } else if (message.has_meter_reading()) {
       is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }
-    islands_.annotate_summaries(std::span(outbox).subspan(first_index));
     rejected_message_count_ += is_valid ? 0 : 1;
   }
 
@@ -232,7 +225,6 @@ class Concentrator::Implementation {
   LogForwarder log_;
   SensorComparison sensors_;
   MeterStatistics meters_;
-  IslandDetector islands_;
   SummarySender summaries_;
   TraceBuilder trace_;
 

@@ -73,15 +73,6 @@ class LevelReader {
 
 }  // namespace
 
-double get_island_deviation_hz(const wire::IncidentSummary& summary, FeederId first_feeder) {
-  const auto& substations = summary.separated_substations();
-  const auto index = static_cast<int>(std::ranges::find(substations, to_index(first_feeder)) -
-                                      substations.begin());
-  return index < std::min(substations.size(), summary.separated_deviations_hz_size())
-             ? summary.separated_deviations_hz(index)
-             : summary.deviation_hz();
-}
-
 bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
                    const SystemOptions& options) {
   const ShedSchedule schedule(options);
@@ -95,13 +86,11 @@ bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
     return true;
   }
   // The concentrators see the same surplus, as after a drop of load, and have allowed for it.
-  if (summary.separated_substations().empty() && summary.round().has_unit() &&
-      summary.deviation_hz() > schedule.surplus_hz) {
+  if (summary.round().has_unit() && summary.deviation_hz() > schedule.surplus_hz) {
     return false;
   }
   // A line fault raises every bus, so this also needs one that is low.
-  if (reader.is_rising() &&
-      (summary.deviation_hz() < 0 || !summary.separated_substations().empty())) {
+  if (reader.is_rising() && summary.deviation_hz() < 0) {
     return true;
   }
   // Otherwise this bus must have had time to see the loss, and must have seen no fall: none since

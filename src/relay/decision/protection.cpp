@@ -104,7 +104,6 @@ struct Protection::Implementation : ProtectionState {
   SampleSupervisor supervisor;
   FixedStageElement fixed_stage;
   StageBlocking stage_blocking;
-  SplitSupervision split_supervision;
   ConnectionSupervision connection;
   RoundFollower rounds;
   LocalDecision local;
@@ -180,9 +179,6 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
 void Protection::handle_summary(Now now, std::uint32_t concentrator,
                                 const wire::IncidentSummary& summary, ProtectionOutput& output) {
   Implementation& state = *implementation_;
-  if (!state.split_supervision.accept_summary(now.grid, summary)) {
-    return;
-  }
   const SummaryStatus status = state.connection.classify_summary(now.grid, summary);
   const auto is_shadowed = [&] {
     const auto position = state.tables.get_newest().find_active_position(now.monotonic, now.grid);
@@ -190,11 +186,8 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   };
   // No round counts a shadowed relay, so with none it decides alone.
   if (status.is_timely && (status.has_live_round || !is_shadowed())) {
-    const std::vector<FeederId>& feeders = state.settings.substation_feeders;
-    const double deviation_hz =
-        get_island_deviation_hz(summary, feeders.empty() ? state.settings.feeder : feeders.front());
-    state.stage_blocking.add_report(now.grid, concentrator, deviation_hz);
-    state.connection.record_summary(now.grid, deviation_hz);
+    state.stage_blocking.add_report(now.grid, concentrator, summary.deviation_hz());
+    state.connection.record_summary(now.grid, summary.deviation_hz());
   }
   if (!state.is_adaptive() || !(status.has_live_round || status.has_missed_round) ||
       shows_surplus(state.disturbances.get_trace(), summary, state.settings.options)) {

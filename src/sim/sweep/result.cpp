@@ -4,12 +4,31 @@
 
 #include <fmt/core.h>
 
+#include "model/signatures/shed_schedule.hpp"
 #include "sim/scenario/schema.hpp"
 #include "sim/sweep/oracle.hpp"
 #include "sim/sweep/plant_draws.hpp"
+#include "sim/verdict/incidents.hpp"
+#include "sim/verdict/island_history.hpp"
+#include "sim/verdict/net_deficit.hpp"
 
 namespace zomara {
 namespace {
+
+bool has_urgent_import(const RecordedIncident& incident, const Scenario& scenario) {
+  double kinetic_energy_mw_s = 0;
+  const std::vector<std::optional<double>> outputs_mw = scenario.plant.get_unit_outputs();
+  for (std::size_t unit = 0; unit < outputs_mw.size(); ++unit) {
+    const Unit& data = scenario.grid->units[unit];
+    if (outputs_mw[unit] && contains_bus(incident.island, data.bus)) {
+      kinetic_energy_mw_s += data.get_kinetic_energy_mw_s();
+    }
+  }
+  const double urgent_mw = 2 * kinetic_energy_mw_s / scenario.options.nominal_hz *
+                           ShedSchedule(scenario.options).urgent_hz_per_s;
+  return incident.starts_with_import &&
+         incident.losses.front().mw >= std::max(urgent_mw, optional_loss_mw);
+}
 
 IncidentResult make_incident_result(const IncidentSummary& summary, const Scenario& scenario) {
   IncidentResult result{.deficit_mw = summary.deficit_mw,
@@ -162,6 +181,11 @@ ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const Run
   result.failures = list_failures(verdict);
   for (const IncidentSummary& summary : verdict.incidents) {
     result.incidents.push_back(make_incident_result(summary, scenario));
+  }
+  const std::vector<RecordedIncident> incidents = group_incidents(scenario, record);
+  for (std::size_t index = 0; index < incidents.size(); ++index) {
+    result.incidents.at(index).losses.front().is_urgent_import =
+        has_urgent_import(incidents[index], scenario);
   }
   sum_automatic_openings(record, result);
   if (std::ranges::count(verdict.violations, Promise::shed, &Violation::promise) > 0) {

@@ -21,6 +21,8 @@ struct LossResult {
   double mw = 0;
   bool is_relieved = false;
   double relief_ms = 0;
+  /// An island's import that must be shed, and that would lower frequency to its minimum in 2 s.
+  bool is_urgent_import = false;
 };
 
 struct IncidentResult {
@@ -59,6 +61,10 @@ struct ScenarioResult {
   std::map<std::string, std::vector<double>> measures;
 
   bool is_broken() const { return !failures.empty() && !is_excluded; }
+  /// The run or the oracle had no collapse.
+  bool is_survivable() const {
+    return !failures.contains(collapse_kind) || !oracle_failures.contains(collapse_kind);
+  }
 };
 
 /// The oracle excuses only a violation that it has too, in the same incident. A grid that was

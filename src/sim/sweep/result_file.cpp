@@ -13,7 +13,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Outcome, {{Outcome::within_limits, outcome_names[0]
                                        {Outcome::excursion, outcome_names[1]},
                                        {Outcome::collapse, outcome_names[2]}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeComparison, outcome, baselines)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossResult, time_s, source, is_unit, mw, is_relieved, relief_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LossResult, time_s, source, is_unit, mw,
+                                                is_relieved, relief_ms, is_urgent_import)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncidentResult, losses, deficit_mw, net_deficit_mw, shed_mw,
                                    nadir_hz, peak_hz, order_inversion_ms, skipped_relay_count,
                                    skipped_rank_distance)

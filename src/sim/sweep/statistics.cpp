@@ -78,6 +78,8 @@ void add_examples(std::map<std::string, Json>& examples,
 struct Observations {
   FailureRate total_rate;
   std::map<std::string, FailureRate> rates;  ///< By class of loss and by family.
+  std::size_t survivable_count = 0;
+  std::size_t survivable_broken_count = 0;
   std::size_t collapse_count = 0;
   std::size_t avoidable_collapse_count = 0;
   std::size_t avoidable_excursion_count = 0;
@@ -102,6 +104,7 @@ struct Observations {
   std::vector<double> unit_relief_ms;
   std::vector<double> unitless_relief_ms;
   std::vector<double> later_relief_ms;
+  std::vector<double> urgent_import_relief_ms;
   std::vector<double> relief_or_miss_ms;
   std::vector<double> unit_relief_or_miss_ms;
   std::vector<double> later_relief_or_miss_ms;
@@ -155,8 +158,24 @@ struct Observations {
     }
   }
 
+  /// It includes an excluded scenario, whose surplus island often passes a limit in any scheme.
+  void add_survivable_result(const ScenarioResult& result) {
+    ++survivable_count;
+    survivable_broken_count += result.is_broken() ? 1 : 0;
+    for (const IncidentResult& incident : result.incidents) {
+      for (const LossResult& loss : incident.losses) {
+        if (loss.is_urgent_import) {
+          urgent_import_relief_ms.push_back(loss.is_relieved ? loss.relief_ms : infinity);
+        }
+      }
+    }
+  }
+
   void add_result(const ScenarioResult& result) {
     total_rate.add_result(result);
+    if (result.is_survivable()) {
+      add_survivable_result(result);
+    }
     rates[classify_loss(result)].add_result(result);
     if (!result.family.empty()) {
       rates["family/" + result.family].add_result(result);
@@ -226,6 +245,8 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"scenario_count", results.size()},
       {"broken_count", broken_count},
       {"excluded_count", all.total_rate.excluded_count},
+      {"survivable_count", all.survivable_count},
+      {"survivable_broken_count", all.survivable_broken_count},
       {"collapse_count", all.collapse_count},
       {"avoidable_collapse_count", all.avoidable_collapse_count},
       {"avoidable_excursion_count", all.avoidable_excursion_count},
@@ -252,6 +273,7 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"unit_relief_ms", summarize_distribution(all.unit_relief_ms)},
       {"unitless_relief_ms", summarize_distribution(all.unitless_relief_ms)},
       {"later_loss_relief_ms", summarize_distribution(all.later_relief_ms)},
+      {"urgent_import_relief_ms", summarize_distribution(all.urgent_import_relief_ms)},
       {"relief_or_miss_ms", summarize_distribution(all.relief_or_miss_ms)},
       {"unit_relief_or_miss_ms", summarize_distribution(all.unit_relief_or_miss_ms)},
       {"later_loss_relief_or_miss_ms", summarize_distribution(all.later_relief_or_miss_ms)},

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "common/input/grid_files.hpp"
 #include "concentrator/decision/fleet_rig.hpp"
 
 namespace zomara {
@@ -66,6 +67,29 @@ TEST_P(IslandLoop, SplitAtAClearingIsSizedFromBeforeTheFault) {
   EXPECT_EQ(island_count, 2);
 }
 
+TEST_P(IslandLoop, ImportThatSwingsIsSizedAtTheLastOpening) {
+  run_events("night",
+             "{at_s = 2.84, type = 'line_trip', line = 'L08'},"
+             "{at_s = 3.38, type = 'line_trip', line = 'L20'}");
+  EXPECT_EQ(island_count, 2);
+}
+
+TEST_P(IslandLoop, SilentSubstationsAtTheBoundaryJoinTheSideThatTheyBalance) {
+  run_events("night",
+             "{at_s = 1, type = 'isolate', relays = 'substation:S09,S10'},"
+             "{at_s = 2.01, type = 'line_trip', line = 'L09'},"
+             "{at_s = 2.01, type = 'line_trip', line = 'L22'}");
+  EXPECT_EQ(island_count, 2);
+}
+
+TEST_P(IslandLoop, FaultyMeterOnOneSideDelaysNothing) {
+  run_events("night", fmt::format("{}, {{at_s = 2.05, type = 'meter_fault', unit = 'G02', "
+                                  "state = 'gain', magnitude = -1}}",
+                                  night_split));
+  EXPECT_EQ(island_count, 2);
+  EXPECT_THAT(get_slowest_import_relief_ms(), testing::AllOf(testing::Gt(0), testing::Lt(400)));
+}
+
 TEST_P(IslandLoop, LaterTripIsShedInItsIslandLessTheSurplus) {
   run_events("night",
              fmt::format("{}, {{at_s = 5, type = 'unit_trip', unit = 'G02'}}", night_split), 16);
@@ -119,6 +143,12 @@ TEST_P(IslandLoop, RejoinedGridShedsATripEverywhere) {
              "{at_s = 24, type = 'unit_trip', unit = 'G02'}",
              35);
   EXPECT_EQ(island_count, 1);
+}
+
+TEST(IslandGrid, UnreadLoadIsByItsOwnBuses) {
+  const Grid grid = load_grid();
+  const UnreadLoad load = IslandGrid(grid, {31, 32}).restrict_load({.bus_mw = {{32, 1.5}}});
+  EXPECT_THAT(load.bus_mw, testing::ElementsAre(testing::Pair(1, 1.5)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Meters, IslandLoop, testing::Bool());

@@ -33,27 +33,6 @@ class SurplusRuleTest : public testing::Test {
   double deviation_hz = 0;
 };
 
-TEST(IslandRules, OnlyAListedSubstationHasItsOwnFrequency) {
-  wire::IncidentSummary summary;
-  summary.set_deviation_hz(0.25);
-  summary.add_separated_substations(12);
-  summary.add_separated_substations(24);
-  summary.add_separated_deviations_hz(-1);
-  EXPECT_EQ(get_island_deviation_hz(summary, FeederId{12}), -1);
-  EXPECT_EQ(get_island_deviation_hz(summary, FeederId{0}), 0.25);
-  EXPECT_EQ(get_island_deviation_hz(summary, FeederId{24}), 0.25);  // A malformed list.
-}
-
-TEST(IslandRules, IgnoresEverySummaryForOneIncidentAfterASplit) {
-  SplitSupervision supervision;
-  wire::IncidentSummary split;
-  split.set_is_split(true);
-  EXPECT_TRUE(supervision.accept_summary(GridTime(100s), {}));
-  EXPECT_FALSE(supervision.accept_summary(GridTime(101s), split));
-  EXPECT_FALSE(supervision.accept_summary(GridTime(110s), {}));
-  EXPECT_TRUE(supervision.accept_summary(GridTime(111s), {}));
-}
-
 TEST_F(SurplusRuleTest, RefusesWhileHighAndRisingAndAnotherBusIsLow) {
   append_jump(0.5);
   append_ramp(300ms, 0.6);

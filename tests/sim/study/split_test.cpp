@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/study/study.hpp"
+#include "sim/verdict/verdict.hpp"
 
 namespace zomara {
 namespace {
@@ -54,6 +55,17 @@ INSTANTIATE_TEST_SUITE_P(
         Split{"one_substation_imports", "peak", {"L11", "L12", "L44"}, "[output_mw]\nG14 = 8"},
         Split{"majority_imports", "day", {"L07", "L22", "L42"}}),
     [](const testing::TestParamInfo<Split>& info) { return info.param.name; });
+
+TEST(SplitStudyFile, ImportingIslandKeepsEveryPromiseWhileTheOtherCollapses) {
+  const Scenario scenario = load_scenario(
+      ZOMARA_SOURCE_DIRECTORY "/tests/sim/study/known_failures/surplus-island-collapses.toml");
+  const Verdict verdict = judge_run(scenario, run_study(scenario));
+  ASSERT_GT(verdict.incidents.at(1).deficit_mw, 100);
+  for (const Violation& violation : verdict.violations) {
+    EXPECT_TRUE(violation.kind == collapse_kind || violation.incident_index == 0)
+        << violation.message;
+  }
+}
 
 }  // namespace
 }  // namespace zomara

@@ -84,6 +84,25 @@ TEST(SweepStatistics, CountsABrokenPromiseAsAMissAndLeavesOutExcludedScenarios) 
   EXPECT_EQ(summary["failures"]["over_shed"]["seeds"].dump(), "[100]");
 }
 
+TEST(SweepStatistics, CountsTheUrgentImportsOfEverySurvivableScenario) {
+  SweepStatistics statistics;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    ScenarioResult result = make_result(seed);
+    result.incidents[0].losses[0].is_urgent_import = seed > 1;
+    result.failures[seed == 2 ? "over_frequency" : collapse_kind] = "message";
+    if (seed % 2 == 0) {
+      result.oracle_failures = result.failures;
+      result.is_excluded = true;
+    }
+    statistics.add_result(result);
+  }
+  const auto summary = nlohmann::json::parse(statistics.format_json());
+  EXPECT_EQ(summary["totals"]["survivable_count"], 3);
+  EXPECT_EQ(summary["totals"]["survivable_broken_count"], 2);
+  EXPECT_EQ(summary["distributions"]["urgent_import_relief_ms"]["min"], 2);
+  EXPECT_EQ(summary["distributions"]["urgent_import_relief_ms"]["max"], 3);
+}
+
 TEST(ResultFile, RoundTripsAndRejectsAnUnknownVersion) {
   const TemporaryDirectory directory;
   const std::string line = format_result_line(make_result(7));
