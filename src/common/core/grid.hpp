@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -52,6 +53,18 @@ enum class UnitKind : std::uint8_t {
   battery     ///< An inverter whose output may be negative.
 };
 
+/// What the utility has armed a unit for.
+enum class UnitControl : std::uint8_t {
+  none,
+  relief,   ///< A battery raises its output before any feeder opens.
+  runback,  ///< Its output is lowered in an island with a surplus.
+  trip      ///< The same, or its breaker is opened.
+};
+
+/// Indexed by `UnitControl`.
+inline constexpr std::array<std::string_view, 4> unit_control_names = {"none", "relief", "runback",
+                                                                       "trip"};
+
 /// One rotor axis of a synchronous machine. The time constants are for an open circuit.
 struct MachineAxis {
   double synchronous_pu = 0;
@@ -90,6 +103,8 @@ struct Unit {
   double primary_response_mw = 0;
   UnitKind kind = UnitKind::generator;
   MachineData machine;  ///< Unused for an inverter.
+  UnitControl control = UnitControl::none;
+  double energy_mwh = 0;  ///< A battery's usable capacity, or 0 if it is not known.
 
   bool is_synchronous() const { return kind == UnitKind::generator || kind == UnitKind::condenser; }
   double get_min_mw() const { return kind == UnitKind::battery ? -max_mw : 0; }

@@ -1,5 +1,7 @@
 #include "common/input/unit_row.hpp"
 
+#include <algorithm>
+
 #include <fmt/core.h>
 
 namespace zomara {
@@ -58,6 +60,28 @@ void parse_governor(const CsvRow& row, Unit& unit) {
   }
 }
 
+void parse_control(const CsvRow& row, Unit& unit) {
+  if (unit.kind == UnitKind::battery) {
+    unit.energy_mwh = row.find_number("energy_mwh", {0, 1e6}).value_or(0);
+  }
+  if (!row.has_value("armed_for")) {
+    return;
+  }
+  const std::string& text = row.get_text("armed_for");
+  const auto* name = std::ranges::find(unit_control_names, to_lower_case(text));
+  if (name == unit_control_names.end()) {
+    row.throw_error(
+        fmt::format("armed_for must be none, relief, runback or trip, got \"{}\"", text));
+  }
+  unit.control = to_id<UnitControl>(name - unit_control_names.begin());
+  if (unit.control == UnitControl::relief && unit.energy_mwh == 0) {
+    row.throw_error("armed_for = relief needs type = battery and an energy_mwh above 0");
+  }
+  if (unit.control != UnitControl::none && unit.kind == UnitKind::condenser) {
+    row.throw_error(fmt::format("a condenser has no output, so armed_for cannot be {}", *name));
+  }
+}
+
 }  // namespace
 
 std::vector<MachineColumn> bind_machine_columns(MachineData& machine) {
@@ -82,9 +106,11 @@ std::vector<MachineColumn> bind_machine_columns(MachineData& machine) {
 }
 
 std::vector<std::string_view> list_optional_unit_columns() {
-  std::vector<std::string_view> columns = {
-      "inertia_h_s",    "damping_pu",          "droop_pu",     "servo_time_s",
-      "turbine_time_s", "primary_response_mw", "exciter_gain", "synchronizing_mw_per_rad"};
+  std::vector<std::string_view> columns = {"inertia_h_s",    "damping_pu",
+                                           "droop_pu",       "servo_time_s",
+                                           "turbine_time_s", "primary_response_mw",
+                                           "exciter_gain",   "synchronizing_mw_per_rad",
+                                           "energy_mwh",     "armed_for"};
   MachineData machine;
   for (const MachineColumn& column : bind_machine_columns(machine)) {
     columns.push_back(column.name);
@@ -105,6 +131,7 @@ Unit parse_unit_row(const CsvRow& row) {
     unit.machine = parse_machine(row, unit.type);
   }
   parse_governor(row, unit);
+  parse_control(row, unit);
   return unit;
 }
 

@@ -29,7 +29,9 @@ bool is_valid_reading(const Grid& grid, GridTime now, NodeId sender,
   }
   const auto is_out_of_range = [max_mva = get_max_terminal_mva(grid.units[sender.index])](
                                    float value) { return std::abs(value) > max_mva; };
-  return !reading.output_mw().empty() && reading.output_mw_size() <= meter_history_length &&
+  return std::isfinite(reading.offset_mw() + reading.energy_mwh()) &&
+         !is_out_of_range(reading.offset_mw()) && !reading.output_mw().empty() &&
+         reading.output_mw_size() <= meter_history_length &&
          reading.output_mvar_size() == reading.output_mw_size() &&
          std::ranges::none_of(reading.output_mw(), is_out_of_range) &&
          std::ranges::none_of(reading.output_mvar(), is_out_of_range);

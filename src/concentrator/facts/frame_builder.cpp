@@ -134,6 +134,9 @@ bool FrameBuilder::add_meter_reading(GridTime now, UnitId unit, const wire::Mete
       ++slot->meter_count;
       record_delay(now - to_sample_time(slot->index), slot->meters.size(), mean_meter_delay_s_);
       sample.is_online = reading.is_online();
+      sample.offset_mw = reading.offset_mw();
+      sample.energy_mwh = reading.has_energy_mwh() ? reading.energy_mwh() : NAN;
+      sample.has_trip_command = reading.has_trip_command();
     }
     sample.mw = reading.output_mw(age);
     sample.mvar = reading.output_mvar(age);

@@ -22,6 +22,10 @@ struct MeterSample {
   float mw = NAN;  ///< NaN if the unit has no reading.
   float mvar = 0;
   std::optional<bool> is_online;
+  // As in `wire::MeterReading`. They are known only if `is_online` has a value.
+  float offset_mw = 0;
+  float energy_mwh = NAN;
+  bool has_trip_command = false;
 };
 
 /// Everything that was measured at one sample.
