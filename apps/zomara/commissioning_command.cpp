@@ -69,9 +69,31 @@ void install_lines(CLI::App& app, int& exit_code) {
   });
 }
 
+void install_units(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "units",
+                         "Show, arm or disarm the batteries and units that take commands",
+                         CommandKind::write);
+  CLI::Option* units =
+      builder.add_feeders("units", "units", "The units to arm or disarm")->type_name("UNIT");
+  builder.add_constant("--arm", "is_armed", true, "Let the system command them")->needs(units);
+  builder.add_constant("--disarm", "is_armed", false, "Give them no new command")
+      ->needs(units)
+      ->excludes("--arm");
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (arguments.body.empty()) {
+      session.print_response(session.get_client().get_json("/units"), format_controlled_units);
+      return true;
+    }
+    if (!arguments.body.contains("is_armed")) {
+      throw InputError("naming units needs --arm or --disarm");
+    }
+    return session.run_command("/settings", arguments.body);
+  });
+}
+
 void install_commissioning_commands(CLI::App& app, int& exit_code) {
   for (const CommandInstaller install :
-       {install_shadow, install_arm, install_shadow_log, install_lines}) {
+       {install_shadow, install_arm, install_shadow_log, install_lines, install_units}) {
     install(app, exit_code);
   }
 }

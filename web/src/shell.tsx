@@ -11,6 +11,7 @@ import { SettingsPage } from "./pages/settings";
 import { ShadowPage } from "./pages/shadow";
 import { TablePage } from "./pages/table";
 import { WhatIfPage } from "./pages/what_if";
+import { UnitsPage } from "./pages/units";
 import { DataAge, StaleBanner } from "./panels/data_age";
 import { ShadowBanner, Summary } from "./panels/summary";
 import { usePoll } from "./polling";
@@ -23,6 +24,7 @@ const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearch
   ["#overview", ["Overview", OverviewPage]],
   ["#alarms", ["Alarms", AlarmsPage]],
   ["#table", ["Table", TablePage]],
+  ["#units", ["Units", UnitsPage]],
   ["#restore", ["Restore", RestorePage]],
   ["#shed", ["Manual shed", ManualShedPage]],
   ["#what-if", ["What if", WhatIfPage]],

@@ -32,6 +32,34 @@ export function writeSmallIsland(stateDirectory: string) {
   cpSync(`${buildDirectory}/../examples/small-island`, gridDirectory, { recursive: true });
   for (const path of readdirSync(gridDirectory).map((name) => `${gridDirectory}/${name}`))
     writeFileSync(path, readFileSync(path, "utf8").replaceAll("Bay", "Baía"));
+  writeDeployment(stateDirectory);
+}
+
+/** Makes the small island the stand-in's grid, with the 30 MW battery Storage armed for relief. */
+export function writeBatteryIsland(stateDirectory: string) {
+  const gridDirectory = `${stateDirectory}/grid`;
+  cpSync(`${buildDirectory}/../examples/small-island`, gridDirectory, { recursive: true });
+  const appendRow = (name: string, addedColumns: string[], cells: Record<string, string>) => {
+    const [header, ...rows] = readFileSync(`${gridDirectory}/${name}`, "utf8").trim().split("\n");
+    const columns = [...header!.split(","), ...addedColumns];
+    const lines = [
+      columns.join(),
+      ...rows.map((row) => row + ",".repeat(addedColumns.length)),
+      columns.map((column) => cells[column] ?? "").join(),
+    ];
+    writeFileSync(`${gridDirectory}/${name}`, lines.join("\n"));
+  };
+  const unit = "Storage";
+  appendRow("units.csv", ["energy_mwh", "armed_for"], {
+    ...{ unit, substation: "Bay", type: "battery", max_mw: "30", rating_mva: "33" },
+    ...{ energy_mwh: "20", armed_for: "relief" },
+  });
+  appendRow("dispatch.csv", ["online"], { dispatch: "evening", unit, output_mw: "0", online: "true" });
+  writeDeployment(stateDirectory);
+}
+
+function writeDeployment(stateDirectory: string) {
+  const gridDirectory = `${stateDirectory}/grid`;
   const servers = ["store", "coordinator", "concentrator"];
   const roles = JSON.stringify(["plant", "relay", ...servers, ...servers, ...servers]);
   const path = `${gridDirectory}/deployment.toml`;
@@ -44,9 +72,9 @@ export function writeSmallIsland(stateDirectory: string) {
 }
 
 /** Runs `zomara up` with a temporary state directory until the current test ends. */
-export async function startStandIn(writeDeployment?: (stateDirectory: string) => void) {
+export async function startStandIn(writeFiles?: (stateDirectory: string) => void) {
   const directory = mkdtempSync(`${tmpdir()}/zomara-console-`);
-  writeDeployment?.(directory);
+  writeFiles?.(directory);
   const env = { ...process.env, XDG_STATE_HOME: directory, ZOMARA_CONFIG: undefined };
   // setpriv stops the cluster even if this process is killed.
   const supervisor = spawn("setpriv", ["--pdeathsig", "TERM", program, "up"], {

@@ -28,6 +28,7 @@ BusBridge::BusBridge(const NodeConfig& config)
       clock_channel_(config, Channel::clock, {}),
       frame_channel_(config, Channel::process_bus, GridTime::max(), {.use_receive_offload = true}),
       command_thread_(std::bind_front(&BusBridge::forward_commands, this)),
+      unit_command_thread_(std::bind_front(&BusBridge::forward_unit_commands, this)),
       receive_thread_(std::bind_front(&BusBridge::receive_from_plant, this)) {}
 
 CounterTotals BusBridge::get_counters() const {
@@ -121,6 +122,18 @@ void BusBridge::forward_commands(const std::stop_token& stop) {
     if (!commands.empty()) {
       send_commands(commands);
       std::this_thread::sleep_for(command_batching_delay);
+    }
+  }
+}
+
+void BusBridge::forward_unit_commands(const std::stop_token& stop) {
+  set_thread_priority(ThreadPriority::process_bus);
+  while (!stop.stop_requested()) {
+    for (const ReceivedUnitCommand& received : unit_bus_.take_commands(clock_request_period)) {
+      const std::scoped_lock lock(frame_channel_mutex_);
+      const Now now = clock_.get_now();
+      frame_channel_.queue_payload(now, plant_node, encode_unit_command(received.command));
+      frame_channel_.flush_payloads(now);
     }
   }
 }

@@ -30,6 +30,7 @@ class BusBridge {
   bool handle_frame_part(NodeId sender, std::string_view payload);
   void receive_frames();
   void forward_commands(const std::stop_token& stop);
+  void forward_unit_commands(const std::stop_token& stop);
   void send_commands(const std::vector<PackedCommand>& commands);
 
   std::shared_ptr<BusLayout> layout_;
@@ -47,6 +48,7 @@ class BusBridge {
   SecureChannel frame_channel_;
 
   std::jthread command_thread_;
+  std::jthread unit_command_thread_;
   std::jthread receive_thread_;
 };
 

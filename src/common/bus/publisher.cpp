@@ -88,6 +88,14 @@ class BusPublisher::Implementation {
     return std::exchange(commands_, {});
   }
 
+  std::vector<ReceivedUnitCommand> take_unit_commands() {
+    std::vector<ReceivedUnitCommand> commands = unit_bus_.take_commands(0s);
+    if (remote_hosts_) {
+      std::ranges::copy(remote_hosts_->take_unit_commands(), std::back_inserter(commands));
+    }
+    return commands;
+  }
+
   CounterTotals get_counters() const {
     CounterTotals totals{{"commands_overflowed", overflow_counter_.get_count()}};
     if (remote_hosts_) {
@@ -193,6 +201,10 @@ void BusPublisher::publish_unit_samples(GridTime time, std::span<const UnitSampl
 
 std::vector<ReceivedCommand> BusPublisher::take_commands() {
   return implementation_->take_commands();
+}
+
+std::vector<ReceivedUnitCommand> BusPublisher::take_unit_commands() {
+  return implementation_->take_unit_commands();
 }
 
 CounterTotals BusPublisher::get_counters() const { return implementation_->get_counters(); }

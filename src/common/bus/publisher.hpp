@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "common/bus/unit_bus.hpp"
 #include "common/config/node_config.hpp"
 #include "common/core/grid.hpp"
 #include "common/core/process_bus.hpp"
@@ -54,6 +55,9 @@ class BusPublisher {
 
   /// Returns the commands that arrived since the previous call, in arrival order.
   std::vector<ReceivedCommand> take_commands();
+
+  /// Returns the newest command of each unit that has had one since the previous call.
+  std::vector<ReceivedUnitCommand> take_unit_commands();
 
   CounterTotals get_counters() const;
 

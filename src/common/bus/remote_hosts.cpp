@@ -167,6 +167,9 @@ void RemoteHosts::receive_from_bridges(Duration timeout, const CommandHandler& h
   });
   const std::scoped_lock lock(frame_channel_mutex_);
   frame_channel_.receive_payloads(clock_.get_now(), [&](NodeId sender, std::string_view payload) {
+    if (const std::optional<UnitCommand> command = parse_unit_command(payload)) {
+      return add_unit_command(sender, *command);
+    }
     const std::vector<PackedCommand> commands = parse_command_batch(payload);
     // One relay's invalid command must not discard the others in the batch.
     bool are_all_valid = !commands.empty();
@@ -178,6 +181,26 @@ void RemoteHosts::receive_from_bridges(Duration timeout, const CommandHandler& h
     }
     return are_all_valid;
   });
+}
+
+bool RemoteHosts::add_unit_command(NodeId sender, const UnitCommand& command) {
+  const bool is_own_unit = std::ranges::any_of(units_by_host_, [&](const auto& host) {
+    return std::ranges::count(host.second, command.unit) > 0 &&
+           std::ranges::count(bridges_.get_nodes(host.first), sender, &Peer::id) > 0;
+  });
+  if (is_own_unit) {
+    unit_commands_[command.unit] = {command, clock_.get_now().grid};
+  }
+  return is_own_unit;
+}
+
+std::vector<ReceivedUnitCommand> RemoteHosts::take_unit_commands() {
+  const std::scoped_lock lock(frame_channel_mutex_);
+  std::vector<ReceivedUnitCommand> commands;
+  for (const auto& [unit, received] : std::exchange(unit_commands_, {})) {
+    commands.push_back(received);
+  }
+  return commands;
 }
 
 bool RemoteHosts::is_bridge_of(NodeId sender, std::uint32_t feeder) const {

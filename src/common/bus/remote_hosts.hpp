@@ -42,12 +42,17 @@ class RemoteHosts {
   /// relays, once for both lanes. `handle_command` returns false for a malformed one.
   void receive_from_bridges(Duration timeout, const CommandHandler& handle_command);
 
+  /// Returns what `receive_from_bridges` has received for each bridge's own units since the
+  /// previous call.
+  std::vector<ReceivedUnitCommand> take_unit_commands();
+
   void add_counters(CounterTotals& totals) const;
 
  private:
   void plan_frames(const NodeConfig& config);
   void send_frame(Now now, std::uint32_t host, std::size_t lane);
   bool is_bridge_of(NodeId sender, std::uint32_t feeder) const;
+  bool add_unit_command(NodeId sender, const UnitCommand& command);
 
   std::vector<Substation> substations_;
   ConfigSubscription config_updates_;
@@ -57,6 +62,7 @@ class RemoteHosts {
   std::map<std::uint32_t, std::vector<FramePart>> frame_by_host_;
   std::map<std::uint32_t, std::vector<UnitId>> units_by_host_;
   std::vector<std::optional<PackedCommand>> last_command_by_feeder_;
+  std::map<UnitId, ReceivedUnitCommand> unit_commands_;  ///< The newest of each unit.
   SecureChannel clock_channel_;
   std::mutex frame_channel_mutex_;
   SecureChannel frame_channel_;

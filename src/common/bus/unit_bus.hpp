@@ -9,9 +9,11 @@
 #include <vector>
 
 #include "common/core/time.hpp"
+#include "common/core/unit_command.hpp"
 #include "common/core/unit_sample.hpp"
 
-// The units' samples on the process bus. docs/process-bus.md specifies the wire format.
+// The units' samples and commands on the process bus. docs/process-bus.md specifies the wire
+// format.
 
 namespace zomara {
 
@@ -30,6 +32,15 @@ struct UnitFrame {
 std::vector<std::string> encode_unit_frame(const UnitFrame& frame);
 std::optional<UnitFrame> parse_unit_frame(std::string_view payload);
 
+/// One datagram, which is no valid batch of breaker commands.
+std::string encode_unit_command(const UnitCommand& command);
+std::optional<UnitCommand> parse_unit_command(std::string_view payload);
+
+struct ReceivedUnitCommand {
+  UnitCommand command;
+  GridTime arrival_time;
+};
+
 /// A host's newest unit samples in shared memory. Nothing blocks a source.
 class UnitBus {
  public:
@@ -45,9 +56,18 @@ class UnitBus {
   /// Returns a missing sample if no lane has one of `time`.
   UnitSample read_sample(UnitId unit, GridTime time) const;
 
+  /// Replaces the command of its unit, and wakes the readers. Only the unit's meter calls it.
+  void post_command(GridTime now, const UnitCommand& command);
+
+  /// Returns the newest command of each unit that has one since the previous call on this object.
+  /// If there is none, it first waits up to `timeout`.
+  std::vector<ReceivedUnitCommand> take_commands(Duration timeout);
+
  private:
   struct Layout;
   std::shared_ptr<Layout> layout_;
+  std::uint32_t command_count_ = 0;         ///< At the previous `take_commands`.
+  std::vector<std::int64_t> taken_stamps_;  ///< By unit.
 };
 
 }  // namespace zomara

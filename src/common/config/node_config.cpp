@@ -115,6 +115,8 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   } else if (config.self.id.role == Role::meter) {
     config.link_relays = read_nodes_field(root, "link_relays");
     config.max_terminal_mva = root.get_number("max_terminal_mva", {0, 1e9});
+    config.accepts_commands =
+        root.contains("accepts_commands") && root.get_boolean("accepts_commands");
   }
   if (root.contains("iec104")) {
     config.iec104 = read_iec104_config(root.get_table("iec104"));
@@ -159,6 +161,7 @@ std::string format_node_config(const NodeConfig& config, const std::filesystem::
   } else if (config.self.id.role == Role::meter) {
     text += format_nodes_field("link_relays", config.link_relays);
     text += fmt::format("max_terminal_mva = {}\n", config.max_terminal_mva);
+    text += config.accepts_commands ? "accepts_commands = true\n" : "";
   }
   text += format_system_options(config.options, WiringDefault::off);
   if (config.iec104) {

@@ -74,6 +74,7 @@ struct NodeConfig {
   /// For meters: `list_link_relays` and `get_max_terminal_mva` of the unit.
   std::vector<NodeId> link_relays;
   double max_terminal_mva = 0;
+  bool accepts_commands = false;  ///< The unit has `armed_for` in units.csv.
 
   /// Always for coordinators and store members; for concentrators and the plant off loopback. The
   /// certificate names the host's address and 127.0.0.1, and is for both server and client use.

@@ -20,6 +20,10 @@ struct UnitSample {
   UnitStatus status = UnitStatus::missing;
   float output_mw = std::numeric_limits<float>::quiet_NaN();
   float output_mvar = std::numeric_limits<float>::quiet_NaN();
+  // Of a unit that is armed. See `wire::MeterReading`.
+  float offset_mw = 0;
+  float energy_mwh = std::numeric_limits<float>::quiet_NaN();
+  bool has_trip_command = false;
 };
 
 /// The largest MW or Mvar that a working meter reads. A machine feeds a fault with its rating

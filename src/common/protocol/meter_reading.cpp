@@ -48,6 +48,14 @@ void merge_range(const wire::MeterRange& range, wire::MeterRange& merged) {
   merged.set_max_mw(std::max(merged.max_mw(), range.max_mw()));
   merged.set_min_mvar(std::min(merged.min_mvar(), range.min_mvar()));
   merged.set_max_mvar(std::max(merged.max_mvar(), range.max_mvar()));
+  if (std::abs(range.offset_mw()) > std::abs(merged.offset_mw())) {
+    merged.set_offset_mw(range.offset_mw());
+  }
+  if (range.has_energy_mwh() &&
+      !(merged.has_energy_mwh() && merged.energy_mwh() < range.energy_mwh())) {
+    merged.set_energy_mwh(range.energy_mwh());
+  }
+  merged.set_has_trip_command(merged.has_trip_command() || range.has_trip_command());
 }
 
 }  // namespace zomara

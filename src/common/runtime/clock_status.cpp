@@ -70,9 +70,9 @@ void reset_clock(const std::filesystem::path& runtime_directory) {
   std::error_code ignored_error;  // The nodes must start again in any case.
   for (const auto& entry : std::filesystem::directory_iterator(runtime_directory, ignored_error)) {
     const std::string name = entry.path().filename();
-    if (name == "process-bus" || name == "unit-bus" || name.starts_with("relay-queues-") ||
-        name.starts_with("station-bus-") || name == agreement_file_name ||
-        name == forwarded_commands_file_name) {
+    if (name == "process-bus" || name.starts_with("unit-bus") ||
+        name.starts_with("relay-queues-") || name.starts_with("station-bus-") ||
+        name == agreement_file_name || name == forwarded_commands_file_name) {
       std::filesystem::remove(entry, ignored_error);
     }
   }

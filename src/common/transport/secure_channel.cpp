@@ -56,7 +56,8 @@ void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view 
   const RoutedEnvelope envelope{destination, {buffer.data(), size}, is_deferrable};
   Impairment impairment = get_relay_impairment();
   impairment.delay += link_delay;
-  if (impairment != Impairment{} && destination.role == Role::relay) {
+  if (impairment != Impairment{} &&
+      (destination.role == Role::relay || destination.role == Role::meter)) {
     outbound_link_.add_datagram(now.monotonic, impairment, destination, envelope.bytes);
   } else if (impairment.delay > 0s && destination.role == Role::bus) {
     // Each relay applies the rest of the impairment to its own copy of a broadcast.

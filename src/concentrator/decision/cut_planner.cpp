@@ -1,5 +1,7 @@
 #include "concentrator/decision/cut_planner.hpp"
 
+#include <numeric>
+
 #include "common/protocol/table_orders.hpp"
 #include "concentrator/decision/silent_reservation.hpp"
 
@@ -119,6 +121,38 @@ bool CutPlanner::has_new_loss(const DeficitEstimator& estimator) const {
   return estimator.get_newest_index() == release_index_;
 }
 
+bool CutPlanner::is_deficit_due(const DeficitEstimator& estimator) const {
+  return incident_.phase == Phase::shedding &&
+         incident_.released_mw >= estimator.get_resolution_mw() / (incident_.unit ? 1 : 2) &&
+         estimator.get_newest_index() - incident_.last_index <=
+             ShedSchedule::incident_count - schedule_.get_settling_count();
+}
+
+void CutPlanner::adjust_batteries(const DeficitEstimator& estimator, double shed_mw,
+                                  BatteryRelief& batteries) {
+  const bool is_due = is_deficit_due(estimator);
+  const bool has_top_up = top_up_ && top_up_->first_index == get_first_index();
+  double target_mw = has_top_up ? top_up_->total_mw : 0;
+  if (is_due) {
+    const wire::TableHeader& header = estimator.get_header();
+    target_mw = std::max(target_mw, incident_.net.mean_mw -
+                                        header.reserve_credit() * header.dependable_reserve_mw());
+  } else if (batteries.get_lost_mw() > 0) {
+    target_mw = has_top_up && incident_.phase != Phase::shedding
+                    ? target_mw
+                    : std::max(target_mw, shed_mw + batteries.get_lost_mw());
+    top_up_ = {get_first_index(), estimator.get_newest_index(), target_mw};
+  } else if (!has_fresh_top_up(estimator.get_newest_index())) {
+    return;
+  }
+  // The estimate's noise and the size of the last feeder move no battery.
+  if (target_mw - shed_mw > min_shortfall_share / 3 * target_mw) {
+    batteries.raise_relief(target_mw - shed_mw);
+  } else if (is_due && shed_mw > std::midpoint(target_mw, add_tolerance(target_mw))) {
+    batteries.lower_relief(shed_mw - target_mw, get_first_index());
+  }
+}
+
 CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                                        std::span<const LedgerEntry> entries) const {
   const SampleIndex age = estimator.get_newest_index() - incident_.last_index;
@@ -127,9 +161,7 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                          incident_.phase == Phase::steady
                              ? 0
                              : add_tolerance(incident_.net.mean_mw + incident_.held_mw)};
-  if (incident_.phase != Phase::shedding ||
-      deficit_mw < estimator.get_resolution_mw() / (incident_.unit ? 1 : 2) ||
-      age > ShedSchedule::incident_count - schedule_.get_settling_count()) {
+  if (!is_deficit_due(estimator)) {
     return request;
   }
   // The nearer frequency is to its minimum, the less of the cut can wait for a better estimate.
@@ -203,7 +235,7 @@ bool CutPlanner::has_fresh_top_up(SampleIndex now) const {
 
 /// Raises `request` to what frequency needs. Returns whether that is more.
 bool CutPlanner::request_top_up(SampleIndex now, CutRequest& request) const {
-  if (!has_fresh_top_up(now) || top_up_->total_mw <= request.target_mw) {
+  if (!has_fresh_top_up(now) || top_up_->total_mw < request.target_mw) {
     return false;
   }
   request.target_mw = top_up_->total_mw;
@@ -220,17 +252,27 @@ SampleIndex CutPlanner::get_first_index() const {
 std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
                                                             const DeficitEstimator& estimator,
                                                             const ShedLedger& ledger,
-                                                            const std::vector<bool>& has_feeder) {
+                                                            const std::vector<bool>& has_feeder,
+                                                            BatteryRelief& batteries) {
   const GridTime onset = to_sample_time(incident_.last_index);
   const GridTime order_time = now - onset < order_hold_time ? onset : now;
   const std::uint64_t order_id = get_active_order(estimator.get_header(), order_time).order_id();
-  const auto list_entries = [&](SampleIndex first_index) {
+  const auto list_feeders = [&](SampleIndex first_index) {
     std::vector<LedgerEntry> entries = ledger.list_entries(now, order_id, first_index);
     std::erase_if(entries,
                   [&](const LedgerEntry& entry) { return !has_feeder[to_index(entry.feeder)]; });
     return entries;
   };
-  const std::vector<LedgerEntry> entries = list_entries(get_first_index());
+  const auto add_batteries = [&](SampleIndex first_index, std::span<const LedgerEntry> feeders) {
+    std::vector<LedgerEntry> entries = batteries.list_entries(first_index);
+    entries.insert(entries.end(), feeders.begin(), feeders.end());
+    return entries;
+  };
+  const std::vector<LedgerEntry> feeders = list_feeders(get_first_index());
+  adjust_batteries(
+      estimator, sum_progress(add_batteries(get_first_index(), feeders), std::nullopt).expected_mw,
+      batteries);
+  const std::vector<LedgerEntry> entries = add_batteries(get_first_index(), feeders);
   CutRequest request = request_deficit(estimator, entries);
   unread_load_ = sum_unread_load(entries, request.reach_mw);
   load_error_mw_ = sum_load_error_mw(entries);
@@ -245,7 +287,8 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
     evaluated_index_ = newest - newest % evaluation_period_count;
     const double shed_mw = sum_progress(entries, request.reach_mw).expected_mw;
     measure_top_up(estimator, {shed_mw, is_blocked ? 0 : std::max(0.0, request.target_mw - shed_mw),
-                               list_entries(newest - max_need_window_count)});
+                               add_batteries(newest - max_need_window_count,
+                                             list_feeders(newest - max_need_window_count))});
   }
   bool is_top_up = request_top_up(newest, request);
   if (is_blocked && has_fresh_top_up(newest)) {

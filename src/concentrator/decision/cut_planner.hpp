@@ -1,5 +1,6 @@
 #pragma once
 
+#include "concentrator/decision/battery_relief.hpp"
 #include "concentrator/decision/frequency_need.hpp"
 #include "concentrator/decision/rank_selection.hpp"
 
@@ -24,10 +25,14 @@ class CutPlanner {
   bool has_new_loss(const DeficitEstimator& estimator) const;
 
   /// Returns a summary whose round lacks its times, or nothing if no further feeder should open.
-  /// `has_feeder` selects those of the island.
+  /// `has_feeder` selects those of the island. `batteries` take what they can first.
   std::optional<wire::IncidentSummary> plan_round(GridTime now, const DeficitEstimator& estimator,
                                                   const ShedLedger& ledger,
-                                                  const std::vector<bool>& has_feeder);
+                                                  const std::vector<bool>& has_feeder,
+                                                  BatteryRelief& batteries);
+
+  /// Whether an incident or a top-up still counts its relief.
+  bool has_cut() const { return incident_.phase == IncidentDeficit::Phase::shedding || top_up_; }
 
   /// As of the last `plan_round`.
   const UnreadLoad& get_unread_load() const { return unread_load_; }
@@ -41,6 +46,11 @@ class CutPlanner {
     std::optional<SampleIndex> unseen_onset;  ///< As in `ShedSoFar`.
   };
 
+  /// Whether the released deficit is still to be shed.
+  bool is_deficit_due(const DeficitEstimator& estimator) const;
+  /// `shed_mw` has opened or is opening, with the batteries' relief.
+  void adjust_batteries(const DeficitEstimator& estimator, double shed_mw,
+                        BatteryRelief& batteries);
   CutRequest request_deficit(const DeficitEstimator& estimator,
                              std::span<const LedgerEntry> entries) const;
   void measure_top_up(const DeficitEstimator& estimator, ShedSoFar shed);

@@ -242,6 +242,9 @@ void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
           to_nanoseconds(now + frames_.get_latency() + round_lifetime));
       has_new_round |= island->adopt_round(now, *summary, ledger_);
     }
+    for (const wire::UnitCommand& command : island->plan_unit_commands(may_decide)) {
+      unit_commands_.send_command(now, command, outbox);
+    }
   }
   if (has_new_round) {
     send_summary(now, outbox);

@@ -2,6 +2,7 @@
 
 #include "common/protocol/outbox.hpp"
 #include "concentrator/decision/island_set.hpp"
+#include "concentrator/decision/unit_command_sender.hpp"
 #include "concentrator/facts/report_merger.hpp"
 
 namespace zomara {
@@ -63,6 +64,7 @@ class FleetMonitor {
   ShedLedger ledger_;
   FrameBuilder frames_;
   IslandSet islands_;
+  UnitCommandSender unit_commands_;
   GridTime summary_time_;
   std::optional<GridTime> summary_start_;
   GridTime frame_time_ = distant_past;  ///< When the newest frame was taken.

@@ -35,6 +35,7 @@ IslandMonitor::IslandMonitor(const Grid& whole, const SystemOptions& options,
       grid_(whole, std::move(buses)),
       estimator_(grid_.get_grid(), options),
       detector_(options),
+      batteries_(grid_.get_grid(), options),
       planner_(options) {
   for (const Feeder& feeder : whole.feeders) {
     has_feeder_.push_back(grid_.find_bus(feeder.bus).has_value());
@@ -65,7 +66,10 @@ void IslandMonitor::continue_from(const IslandMonitor& parent,
   for (const GridFrame& frame : frames) {
     own_frames.push_back(grid_.restrict_frame(frame));
   }
-  estimator_.continue_from(parent.estimator_, std::move(own_frames));
+  estimator_.continue_from(parent.estimator_, own_frames);
+  for (const GridFrame& frame : own_frames) {
+    batteries_.add_frame(frame, estimator_);
+  }
 }
 
 /// The promise is for the import, so that sets the tolerance. Within it, the cut aims at what the
@@ -96,6 +100,7 @@ void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& defi
 std::optional<GridSplit> IslandMonitor::add_frame(const GridFrame& frame) {
   const GridFrame own_frame = grid_.restrict_frame(frame);
   estimator_.add_frame(own_frame);
+  batteries_.add_frame(own_frame, estimator_);
   excluded_deviation_hz_ =
       find_excluded_deviation_hz(grid_.get_grid(), estimator_.get_trace(), own_frame.buses);
   return detector_.add_frame(own_frame, estimator_, open_lines_);
@@ -109,18 +114,23 @@ std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,
   }
   planner_.update_incident(estimator_);
   // An island with no machine is dead, and a shed cannot help it.
-  if (!may_decide || !has_machine() || !planner_.is_disturbed(estimator_)) {
+  if (!may_decide || !has_machine() ||
+      !(planner_.is_disturbed(estimator_) || batteries_.get_lost_mw() > 0)) {
     estimator_.set_unread_load({});
     return std::nullopt;
   }
   std::optional<wire::IncidentSummary> summary =
-      planner_.plan_round(now, estimator_, ledger, has_feeder_);
+      planner_.plan_round(now, estimator_, ledger, has_feeder_, batteries_);
   estimator_.set_unread_load(grid_.restrict_load(planner_.get_unread_load()));
   // Only the highest live round is sent, so the ledger must not count a lower one.
   const bool is_superseded = summary && now < to_grid_time(get_round().expiry_ns()) &&
                              (summary->round().rank() < get_round().rank() ||
                               summary->round().order_id() != get_round().order_id());
   return is_superseded ? std::nullopt : summary;
+}
+
+std::vector<wire::UnitCommand> IslandMonitor::plan_unit_commands(bool may_decide) {
+  return batteries_.list_commands(may_decide, planner_.has_cut());
 }
 
 bool IslandMonitor::has_machine() const {

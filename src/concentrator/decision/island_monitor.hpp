@@ -32,6 +32,9 @@ class IslandMonitor {
   std::optional<wire::IncidentSummary> plan_round(GridTime now, const ShedLedger& ledger,
                                                   bool may_decide);
 
+  /// Call it after `plan_round`. The commands lack their expiry.
+  std::vector<wire::UnitCommand> plan_unit_commands(bool may_decide);
+
   /// Returns whether `summary` has a round that covers more than the present one.
   bool adopt_round(GridTime now, const wire::IncidentSummary& summary, ShedLedger& ledger);
 
@@ -59,6 +62,7 @@ class IslandMonitor {
   std::vector<std::uint32_t> open_lines_;
   DeficitEstimator estimator_;
   SplitDetector detector_;
+  BatteryRelief batteries_;
   CutPlanner planner_;
   wire::IncidentSummary summary_;
   float excluded_deviation_hz_ = NAN;

@@ -119,7 +119,8 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
   const UnitValues& values = newest.units[unit];
   const double tolerance_mw =
       max_noise_share * grid.units[unit].rating_mva + max_swing_ratio * values.swing_mw;
-  if (values.upset_mw < max_noise_share / 4 * grid.units[unit].rating_mva &&
+  if (newest.index > units_[unit].last_commanded_index &&
+      values.upset_mw < max_noise_share / 4 * grid.units[unit].rating_mva &&
       std::all_of(
           history.end() - 2, history.end(),
           [&](const BalanceSample& sample) {
@@ -156,6 +157,14 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
       // The meter has already shown what telemetry now tells the model.
       record.offset_mva -=
           values.model.setpoint_mw - history.end()[-2].units[unit].model.setpoint_mw;
+    }
+    if (values.meter.offset_mw != 0) {
+      record.last_commanded_index = sample.index + ShedSchedule::incident_count;
+    }
+    if (sample.index <= record.last_commanded_index && is_metered(sample, unit) &&
+        values.meter.is_online.value_or(false) && !is_upset) {
+      values.offset_mva = record.offset_mva;
+      record.offset_mva += values.meter.mw - values.get_model_mw();
     }
     values.offset_mva = record.offset_mva;
     if (is_metered(sample, unit)) {
@@ -240,7 +249,8 @@ void UnitSources::apply_telemetry(const UnitStates& states, BalanceHistory& hist
       record.output_error = {};
       record.trip_index = never;
     }
-    if (sample == nullptr || std::isnan(sample->units[unit].meter.mw)) {
+    if (sample == nullptr || std::isnan(sample->units[unit].meter.mw) ||
+        index <= record.last_commanded_index) {
       continue;
     }
     const UnitValues& values = sample->units[unit];

@@ -73,6 +73,8 @@ class UnitSources {
     SampleIndex trip_index = never;
     SampleIndex first_rejected_index = never;
     SampleIndex last_rejected_index = never;
+    /// Until then, a commanded offset may be moving the output, which the model does not know.
+    SampleIndex last_commanded_index = 0;
     std::complex<float> offset_mva;
     PowerEstimate output_error;
   };

@@ -6,7 +6,7 @@ namespace zomara {
 namespace {
 
 /// With its tag and length.
-constexpr std::size_t max_range_size = 32;
+constexpr std::size_t max_range_size = 44;
 constexpr int max_range_count = max_message_size / max_range_size - 1;
 
 }  // namespace
@@ -22,6 +22,11 @@ void MeterStatistics::add_reading(UnitId unit, const wire::MeterReading& reading
     sample.set_max_mw(reading.output_mw(0));
     sample.set_min_mvar(reading.output_mvar(0));
     sample.set_max_mvar(reading.output_mvar(0));
+    sample.set_offset_mw(reading.offset_mw());
+    sample.set_has_trip_command(reading.has_trip_command());
+    if (reading.has_energy_mwh()) {
+      sample.set_energy_mwh(reading.energy_mwh());
+    }
     merge_range(sample, range);
   }
 }

@@ -39,7 +39,7 @@ std::vector<FeederId> take_selection(RequestBody& body) {
   return feeders.value_or(std::vector<FeederId>());
 }
 
-SettingsChange take_settings_change(RequestBody& body) {
+SettingsChange take_settings_change(RequestBody& body, const Grid& grid) {
   return {.feeders = take_selection(body),
           .continuity_price = body.take_number("continuity_price"),
           .is_protected = body.take_boolean("is_protected"),
@@ -47,7 +47,9 @@ SettingsChange take_settings_change(RequestBody& body) {
           .should_rotate = body.take_boolean("should_rotate").value_or(false),
           .rotation_period_s = body.take_number("rotation_period_s"),
           .reserve_credit = body.take_number("reserve_credit"),
-          .should_reset_price = body.take_boolean("should_reset_price").value_or(false)};
+          .should_reset_price = body.take_boolean("should_reset_price").value_or(false),
+          .units = body.take_units("units", grid).value_or(std::vector<std::uint32_t>()),
+          .is_armed = body.take_boolean("is_armed")};
 }
 
 }  // namespace
@@ -64,12 +66,12 @@ OperatorCommand parse_acknowledgement(const ApiRequest& request) {
 
 OperatorCommand parse_settings(const ApiRequest& request) {
   RequestBody body(request);
-  return finish_command(body, take_settings_change(body));
+  return finish_command(body, take_settings_change(body, request.grid));
 }
 
 SettingsChange parse_preview(const ApiRequest& request) {
   RequestBody body(request);
-  SettingsChange change = take_settings_change(body);
+  SettingsChange change = take_settings_change(body, request.grid);
   body.reject_unknown_keys();
   return change;
 }

@@ -62,6 +62,9 @@ HttpResponse list_shadow_trips(const ApiRequest& request);
 HttpResponse list_lines(const ApiRequest& request);
 wire::UnitTelemetry parse_telemetry(const ApiRequest& request);
 
+// unit_handlers.cpp
+HttpResponse list_controlled_units(const ApiRequest& request);
+
 // metrics.cpp
 HttpResponse get_metrics(const ApiRequest& request);
 

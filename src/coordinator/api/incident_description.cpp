@@ -131,6 +131,12 @@ IncidentReport summarize_incident(const ApiRequest& request, const stored::Incid
     incident.losses.push_back(
         {to_seconds(delay), request.grid.units.at(loss.unit()).name, loss.output_mw()});
   }
+  for (const stored::UnitAction& action : stored.unit_actions()) {
+    const UnitControl offset = action.offset_mw() > 0 ? UnitControl::relief : UnitControl::runback;
+    incident.unit_actions.push_back({request.grid.units.at(action.unit()).name,
+                                     action.is_trip() ? UnitControl::trip : offset,
+                                     action.offset_mw(), action.delivered_mw()});
+  }
   for (const LogEntry* entry :
        list_incident_openings(request.coordinator.get_state().log, stored)) {
     incident.openings.push_back(describe_opening(request, *entry, onset));

@@ -48,6 +48,12 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
     return {{"unit", grid.units.at(loss.unit()).name},
             {"output_mw", round_value(loss.output_mw())}};
   };
+  const auto encode_action = [](const ReportedUnitAction& entry) -> Json {
+    return {{"unit", entry.unit},
+            {"action", unit_control_names.at(to_index(entry.action))},
+            {"commanded_mw", round_value(entry.commanded_mw)},
+            {"delivered_mw", round_value(entry.delivered_mw)}};
+  };
   return {
       {"id", incident.id()},
       {"onset_s", encode_time(incident.onset_ns())},
@@ -64,6 +70,8 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
       {"losses", encode_array(incident.losses(), encode_loss)},
       {"opening_count", report.openings.size()},
       {"shed_mw", round_value(shed.mw)},
+      {"battery_mw", round_value(report.sum_battery_mw())},
+      {"unit_actions", encode_array(report.unit_actions, encode_action)},
       {"estimated_count", shed.estimated_count},
       {"unknown_count", shed.unknown_count},
       {"customer_count", customer_count}};

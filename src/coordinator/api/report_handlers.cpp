@@ -28,7 +28,7 @@ PromiseResult judge_shed(const IncidentReport& incident, bool was_frequency_low,
   }
   const double loss_mw = incident.sum_loss_mw();
   const ShedTotal shed = incident.sum_shed_load();
-  const double error_mw = shed.mw - loss_mw;
+  const double error_mw = shed.mw + incident.sum_battery_mw() - loss_mw;
   const double tolerance_mw = get_shed_tolerance_mw(loss_mw);
   const bool is_held =
       error_mw <= tolerance_mw && (error_mw >= -tolerance_mw || loss_mw < optional_loss_mw);
@@ -36,6 +36,9 @@ PromiseResult judge_shed(const IncidentReport& incident, bool was_frequency_low,
   PromiseResult result{
       "1 shed", shed.unknown_count > 0 || !is_decided ? PromiseState::unknown : to_state(is_held),
       fmt::format("Shed {} MW for {:.1f} MW of tripped units.", format_total_mw(shed), loss_mw)};
+  if (incident.sum_battery_mw() > 0) {
+    result.detail += fmt::format(" Batteries gave {:.1f} MW.", incident.sum_battery_mw());
+  }
   if (!is_decided) {
     result.detail +=
         " Frequency does not confirm an error. A unit-less loss, a load change or the reserve "

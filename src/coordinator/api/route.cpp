@@ -147,6 +147,7 @@ std::vector<Route> make_api_routes() {
       make_read("/shadow", api::get_shadow_mode, {"feeder_limit"}),
       make_command("/shadow", api::parse_shadow_mode),
       make_read("/shadow/trips", api::list_shadow_trips, {"order", "offset", "limit"}),
+      make_read("/units", api::list_controlled_units),
       make_read("/lines", api::list_lines),
       make_command("/lines", api::parse_line_marks),
       {.method = "POST",

@@ -421,6 +421,7 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   node.devices.add_alarms(now.grid, alarms);
   add_meter_alarms(*node.config.grid, node.list_meter_health(now.grid),
                    std::bind_front(is_committed_for_subject, std::cref(node)), alarms);
+  node.controls.add_alarms(now.grid, alarms);
   add_server_alarms(now, node, alarms);
   add_redundancy_alarms(now.grid, node, alarms);
   add_content_alarms(now, node, alarms);

@@ -31,6 +31,9 @@ struct SettingsChange {
   std::optional<double> reserve_credit;     ///< From 0 to 1.
 
   bool should_reset_price = false;  ///< Returns `feeders` to their prices in feeders.csv.
+
+  std::vector<std::uint32_t> units;  ///< Ascending. Each has `armed_for` in units.csv.
+  std::optional<bool> is_armed;      ///< Applies to `units`.
 };
 
 struct AlarmAcknowledgement {

@@ -32,6 +32,10 @@ struct DescriptionVisitor {
     add_field("inhibit_duration_s", change.inhibit_duration_s);
     add_field("rotation_period_s", change.rotation_period_s);
     add_field("reserve_credit", change.reserve_credit);
+    for (const std::uint32_t unit : change.units) {
+      fields.push_back(fmt::format("{} {}", change.is_armed == true ? "arm" : "disarm",
+                                   grid.units.at(unit).name));
+    }
     if (change.should_reset_price) {
       fields.emplace_back("reset continuity_price");
     }
@@ -40,7 +44,8 @@ struct DescriptionVisitor {
     }
     return {fmt::format("Change settings: {}", fmt::join(fields, ", ")), change.feeders,
             stored::COMMAND_SETTINGS,
-            change.should_rotate || change.rotation_period_s || change.reserve_credit};
+            change.should_rotate || change.rotation_period_s || change.reserve_credit ||
+                change.is_armed};
   }
 
   Description operator()(const AlarmAcknowledgement& command) const {

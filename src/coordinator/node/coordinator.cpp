@@ -146,7 +146,7 @@ struct Coordinator::Implementation {
       case wire::Message::kFrequencyTrace:
         return node.add_trace(now.grid, sender, message.frequency_trace());
       case wire::Message::kMeterSummary:
-        return node.meters.add_summary(now.grid, message.meter_summary());
+        return node.add_meter_summary(now.grid, message.meter_summary());
       case wire::Message::kNodeCounters:
         node.fleet.set_counters(now.grid, sender.index, message.node_counters());
         return true;
@@ -266,6 +266,10 @@ void Coordinator::handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutp
 }
 
 ServerMonitor& Coordinator::get_server_monitor() { return implementation_->node.servers; }
+
+const ControlMonitor& Coordinator::get_control_monitor() const {
+  return implementation_->node.controls;
+}
 
 void Coordinator::set_metered_units(GridTime now, const std::vector<UnitId>& units) {
   implementation_->node.meters.set_units(now, units);

@@ -22,6 +22,8 @@
 
 namespace zomara {
 
+class ControlMonitor;
+
 class ServerMonitor;
 
 struct CoordinatorStatus {
@@ -82,6 +84,7 @@ class Coordinator {
   std::optional<GridTime> find_event_cursor(const std::string& master) const;
   const FleetState& get_fleet() const;
   const DeviceMonitor& get_devices() const;
+  const ControlMonitor& get_control_monitor() const;
   const FrequencyMonitor& get_frequency_monitor() const;
   const wire::SwitchingState& get_switching_state() const;
   SwitchingContext make_switching_context(Now now) const;

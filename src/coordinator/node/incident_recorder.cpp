@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/protocol/meter_reading.hpp"
 #include "coordinator/node/incident_trace.hpp"
 #include "coordinator/state/incidents.hpp"
 
@@ -161,6 +162,23 @@ void IncidentRecorder::add_unit_losses(GridTime now, const UnitState& units) {
       loss.set_online_ns(to_nanoseconds(online_time));
       loss.set_reported_ns(to_nanoseconds(units.measured_time));
     }
+  }
+}
+
+void IncidentRecorder::add_unit_action(GridTime now, const stored::UnitAction& action) {
+  const auto [entry, is_first] = unit_actions_.try_emplace(action.unit(), action);
+  const stored::UnitAction previous = std::exchange(entry->second, action);
+  const GridTime time = to_grid_time(action.measured_ns());
+  const bool is_new = action.is_trip() != previous.is_trip()
+                          ? action.is_trip()
+                          : previous.offset_mw() == 0 && action.offset_mw() != 0;
+  if (is_new && (!current_ || get_last_trigger(*current_) < time - meter_summary_period)) {
+    add_trigger(now,
+                find_onset(frequency_.get_trace(time - meter_summary_period, now)).value_or(time));
+  }
+  // The hand-back starts at about the end of the incident.
+  if (current_ && time + 2 * meter_summary_period < to_grid_time(current_->end_ns())) {
+    merge_unit_action(action, *current_);
   }
 }
 

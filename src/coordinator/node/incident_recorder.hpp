@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,9 @@ class IncidentRecorder {
   /// The part of `advance_time` that needs no store. Do not call it while tables are being loaded,
   /// because their unit states are old.
   void follow_measurements(GridTime now);
+
+  /// Records what a unit's meter has shown in one second. A new command starts an incident.
+  void add_unit_action(GridTime now, const stored::UnitAction& action);
 
   /// For the leader: adds the oldest incident that the store lacks. One that is in progress is
   /// written repeatedly, so that it survives the loss of every coordinator.
@@ -54,6 +58,7 @@ class IncidentRecorder {
   std::optional<stored::Incident> current_;  ///< Its `onset_ns` is its first trigger.
   GridTime change_time_;                     ///< When a trigger last extended `current_`.
   std::deque<stored::Incident> finished_;
+  std::map<std::uint32_t, stored::UnitAction> unit_actions_;  ///< The newest of each unit.
   bool has_read_table_ = false;
   UnitState first_units_;
   UnitState previous_units_;

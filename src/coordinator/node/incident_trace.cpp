@@ -86,6 +86,25 @@ void add_samples(const wire::FrequencyTrace& trace, stored::Incident& incident) 
   incident.set_peak_hz(maximums_hz.empty() ? missing_value : std::ranges::max(maximums_hz));
 }
 
+void merge_unit_action(const stored::UnitAction& action, stored::Incident& incident) {
+  auto& actions = *incident.mutable_unit_actions();
+  const auto known = std::ranges::find(actions, action.unit(), &stored::UnitAction::unit);
+  if (known == actions.end()) {
+    if (action.is_trip() || action.offset_mw() != 0) {
+      *actions.Add() = action;
+    }
+    return;
+  }
+  if (std::abs(action.offset_mw()) > std::abs(known->offset_mw())) {
+    known->set_offset_mw(action.offset_mw());
+  }
+  if (action.measured_ns() > known->measured_ns() && (action.is_trip() || !known->is_trip())) {
+    known->set_measured_ns(action.measured_ns());
+    known->set_delivered_mw(action.delivered_mw());
+  }
+  known->set_is_trip(known->is_trip() || action.is_trip());
+}
+
 void merge_incident(const stored::Incident& other, stored::Incident& incident) {
   if (other.onset_ns() <= incident.onset_ns()) {
     incident.set_onset_ns(other.onset_ns());
@@ -101,6 +120,9 @@ void merge_incident(const stored::Incident& other, stored::Incident& incident) {
   std::stable_sort(losses.begin(), losses.end(), [](const auto& left, const auto& right) {
     return left.reported_ns() < right.reported_ns();
   });
+  for (const stored::UnitAction& action : other.unit_actions()) {
+    merge_unit_action(action, incident);
+  }
   add_samples(other.trace(), incident);
 }
 

@@ -31,7 +31,8 @@ std::int64_t get_interval_index(GridTime time) {
 
 bool is_valid_range(const wire::MeterRange& range) {
   return has_reading(range) && range.min_mw() <= range.max_mw() &&
-         range.min_mvar() <= range.max_mvar();
+         range.min_mvar() <= range.max_mvar() &&
+         std::isfinite(range.offset_mw() + range.energy_mwh());
 }
 
 bool is_frozen(const wire::MeterRange& range) {

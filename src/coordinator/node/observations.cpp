@@ -289,6 +289,17 @@ void Observations::validate_loads(GridTime now) {
   }
 }
 
+bool Observations::add_meter_summary(GridTime now, const wire::MeterSummary& summary) {
+  if (!meters.add_summary(now, summary)) {
+    return false;
+  }
+  controls.add_summary(summary);
+  for (const stored::UnitAction& action : controls.list_actions()) {
+    incidents.add_unit_action(now, action);
+  }
+  return true;
+}
+
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
   meters.follow_telemetry(now.grid, units);
   if (now.grid - load_validation_time_ >= load_validation_period) {

@@ -5,6 +5,7 @@
 #include "common/protocol/telemetry_parts.hpp"
 #include "coordinator/inertia/trip_recorder.hpp"
 #include "coordinator/node/alarm_monitor.hpp"
+#include "coordinator/node/control_monitor.hpp"
 #include "coordinator/node/coverage_monitor.hpp"
 #include "coordinator/node/device_monitor.hpp"
 #include "coordinator/node/driver.hpp"
@@ -40,6 +41,7 @@ struct Observations {
   bool add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace);
   bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
   bool add_telemetry_part(GridTime now, const wire::UnitTelemetry& part);
+  bool add_meter_summary(GridTime now, const wire::MeterSummary& summary);
   bool add_log_record(GridTime now, const wire::LogRecord& record);
   bool add_shadow_trip(GridTime now, const wire::LogRecord& record);
 
@@ -85,6 +87,7 @@ struct Observations {
   DeviceMonitor devices;
   UnitTracker units;
   MeterMonitor meters{*config.grid};
+  ControlMonitor controls{*config.grid};
   LineIndexes open_lines;  ///< In the newest telemetry that this node has received.
   GridTime open_lines_time;
   FrequencyMonitor frequency;

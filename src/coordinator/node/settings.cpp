@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "common/core/error.hpp"
 #include "coordinator/tables/ranking.hpp"
@@ -44,8 +45,16 @@ void validate_change(const Grid& grid, const SettingsChange& change) {
         "is_protected or inhibit_duration_s");
   }
   if (!has_feeder_field && !change.should_rotate && !change.rotation_period_s &&
-      !change.reserve_credit) {
+      !change.reserve_credit && !change.is_armed && change.units.empty()) {
     throw InputError("the change sets no field");
+  }
+  if (change.is_armed.has_value() == change.units.empty()) {
+    throw InputError("units must be given with, and only with, is_armed");
+  }
+  for (const std::uint32_t unit : change.units) {
+    if (const Unit& row = grid.units.at(unit); row.control == UnitControl::none) {
+      throw InputError("unit {} has no armed_for in units.csv", row.name);
+    }
   }
   for (const FeederId feeder : change.feeders) {
     if (to_index(feeder) >= grid.feeders.size()) {
@@ -79,6 +88,21 @@ void apply_feeder_fields(const SettingsChange& change, GridTime now,
   }
 }
 
+void apply_unit_fields(const SettingsChange& change, stored::Settings& settings) {
+  for (const bool is_armed : {true, false}) {
+    auto& listed = is_armed ? *settings.mutable_armed_units() : *settings.mutable_disarmed_units();
+    std::set<std::uint32_t> units(listed.begin(), listed.end());
+    for (const std::uint32_t unit : change.units) {
+      if (change.is_armed == is_armed) {
+        units.insert(unit);
+      } else {
+        units.erase(unit);
+      }
+    }
+    listed.Assign(units.begin(), units.end());
+  }
+}
+
 stored::Settings apply_change(stored::Settings settings, const SettingsChange& change,
                               GridTime now) {
   std::map<std::uint32_t, stored::FeederSettings> overrides;
@@ -99,6 +123,7 @@ stored::Settings apply_change(stored::Settings settings, const SettingsChange& c
       *settings.add_feeders() = feeder;
     }
   }
+  apply_unit_fields(change, settings);
   settings.set_revision(settings.revision() + 1);
   settings.set_rotation_count(settings.rotation_count() + (change.should_rotate ? 1 : 0));
   settings.set_rotation_period_s(
@@ -223,6 +248,9 @@ SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
         "Block fewer feeders, or set sheddable to false in feeders.csv, which reassigns the "
         "stages.",
         shortfall_mw);
+  } else if (change.is_armed && change.feeders.empty()) {
+    preview.message = fmt::format("The units are {} from the next table.",
+                                  *change.is_armed ? "armed" : "disarmed");
   } else {
     preview.message = fmt::format(
         "Feeders that change rank: {}. Armed load: {:.1f} MW. The change is active within 35 s.",

@@ -155,6 +155,7 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   header.set_command_count(static_cast<std::uint32_t>(
       node_.replica.get_mirror().get_head().streams(to_index(Stream::audit)).next()));
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
+  node_.controls.set_header_fields(now.grid, node_.config.options, state.settings, header);
   set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
                   get_inertia_or_prior(*node_.config.grid, state.inertia), table);
   for (const stored::Order* order : list_live_orders(state.tables, now.grid)) {

@@ -160,6 +160,21 @@ std::string format_reasons(const IncidentReport& incident, const Grid& grid) {
                       rows);
 }
 
+std::string format_unit_actions(const IncidentReport& incident) {
+  std::string rows;
+  for (const ReportedUnitAction& entry : incident.unit_actions) {
+    rows += format_row({entry.unit, std::string(unit_control_names.at(to_index(entry.action))),
+                        format_mw(entry.commanded_mw), format_mw(entry.delivered_mw)});
+  }
+  return rows.empty()
+             ? ""
+             : fmt::format(
+                   "<h3>Commands to units</h3><p>Batteries gave {:.2f} MW, which "
+                   "the shed load omits.</p>{}\n",
+                   incident.sum_battery_mw(),
+                   format_table({"Unit", "Command", "Commanded, MW", "Delivered, MW"}, rows));
+}
+
 std::string format_nadir(const IncidentReport& incident) {
   if (incident.nadir_hz) {
     // The incident list shows three decimals of the API's four.
@@ -177,17 +192,17 @@ std::string format_incident(const IncidentReport& incident, const Grid& grid,
     losses += fmt::format("{} lost {:.1f} MW. ", loss.source, loss.mw);
   }
   return fmt::format(
-      "<h2>{}</h2>\n<p>{}{} feeders opened and shed {} MW.{} The nadir was {}.</p>\n"
+      "<h2>{}</h2>\n<p>{}{} feeders opened and shed {} MW.{} The nadir was {}.</p>\n{}"
       "<h3>Frequency</h3>{}\n<h3>Estimates and shed load</h3>{}\n<h3>Shed by tariff</h3>{}\n"
       "<h3>Relays that failed to act</h3>{}\n<h3>Sequence of openings</h3>{}\n"
       "<h3>Why each feeder opened</h3>{}\n<h3>Why the next rank stayed closed</h3><p>{}</p>\n",
       escape_html(incident.title), escape_html(losses), incident.openings.size(),
       format_total_mw(incident.sum_shed_load()),
       incident.unconfirmed_feeders.empty() ? "" : " The log may lack others.",
-      format_nadir(incident), format_frequency_chart(incident, options),
-      format_estimate_chart(incident), format_tariffs(incident, grid),
-      format_skipped_relays(incident, grid), format_openings(incident, grid),
-      format_reasons(incident, grid),
+      format_nadir(incident), format_unit_actions(incident),
+      format_frequency_chart(incident, options), format_estimate_chart(incident),
+      format_tariffs(incident, grid), format_skipped_relays(incident, grid),
+      format_openings(incident, grid), format_reasons(incident, grid),
       escape_html(incident.explain_next_rank(grid).value_or("No opening has a recorded bound.")));
 }
 

@@ -65,6 +65,14 @@ double IncidentReport::sum_loss_mw() const {
   return sum_mw;
 }
 
+double IncidentReport::sum_battery_mw() const {
+  double sum_mw = 0;
+  for (const ReportedUnitAction& entry : unit_actions) {
+    sum_mw += entry.action == UnitControl::relief ? std::max(entry.delivered_mw, 0.0) : 0;
+  }
+  return sum_mw;
+}
+
 ShedTotal IncidentReport::sum_shed_load() const {
   ShedTotal total;
   for (const ReportedOpening& opening : openings) {

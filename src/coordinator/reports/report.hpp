@@ -28,6 +28,14 @@ struct ReportedLoss {
   double mw = 0;
 };
 
+/// A command to a unit.
+struct ReportedUnitAction {
+  std::string unit;
+  UnitControl action = UnitControl::relief;
+  double commanded_mw = 0;  ///< The largest offset. It is negative for a runback, and 0 for a trip.
+  double delivered_mw = 0;  ///< The change of output near the end of the incident.
+};
+
 /// An empty field was lost with the relay, or does not apply to the cause.
 struct ReportedOpening {
   FeederId feeder{};
@@ -73,10 +81,13 @@ struct IncidentReport {
   /// By version: the other tables that adaptive openings used. One that is not retained is empty.
   std::map<std::uint64_t, std::vector<ReportedRank>> later_rankings;
 
+  std::vector<ReportedUnitAction> unit_actions;
+
   /// Returns the entry of `later_rankings`, or else `ranking`.
   const std::vector<ReportedRank>& get_ranking(std::uint64_t table_version) const;
 
   double sum_loss_mw() const;
+  double sum_battery_mw() const;
   ShedTotal sum_shed_load() const;
 
   /// Returns the ranks of armed feeders known to have stayed closed below one that opened

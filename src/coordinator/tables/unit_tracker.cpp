@@ -82,7 +82,11 @@ void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitS
       const Unit& unit = grid.units[index];
       const double droop_mw = unit.max_mw / (unit.droop_pu * options.nominal_hz) * deviation_hz;
       const double headroom_mw = std::max(0.0, unit.max_mw - units.output_mw[index]);
-      const double unit_reserve_mw = std::min({unit.primary_response_mw, headroom_mw, droop_mw});
+      // The headroom of a battery that gives relief would count twice.
+      const double unit_reserve_mw =
+          unit.control == UnitControl::relief
+              ? 0
+              : std::min({unit.primary_response_mw, headroom_mw, droop_mw});
       energy_mw_s += unit.get_kinetic_energy_mw_s();
       reserve_mw += unit_reserve_mw;
       largest_reserve_mw = std::max(largest_reserve_mw, unit_reserve_mw);

@@ -4,13 +4,14 @@
 #include <optional>
 #include <vector>
 
+#include "common/core/unit_command.hpp"
 #include "common/core/unit_sample.hpp"
 #include "common/protocol/meter_reading.hpp"
 #include "common/protocol/outbox.hpp"
 
 namespace zomara {
 
-/// One unit's meter. It does no I/O and stores nothing.
+/// One unit's meter, which also passes on commands to the unit. It does no I/O and stores nothing.
 class Meter {
  public:
   /// `max_mva` is `get_max_terminal_mva` of the unit.
@@ -21,11 +22,17 @@ class Meter {
   /// status, or for a `time` that is not after the previous one.
   void handle_sample(GridTime time, const UnitSample& sample, Outbox& outbox);
 
+  /// Returns what to command the unit now: the largest of each concentrator's newest unexpired
+  /// command. Returns nothing for a message that is stale, malformed or not from a concentrator.
+  std::optional<UnitCommand> handle_command(GridTime now, NodeId sender,
+                                            const wire::UnitCommand& command);
+
  private:
   float limit_value(float value) const;
 
   double max_mva_;
   std::vector<NodeId> concentrators_;
+  std::vector<UnitCommand> commands_;  ///< By concentrator.
   std::optional<bool> is_online_;
   std::int64_t sample_index_ = 0;
   std::array<UnitSample, meter_history_length> history_;  ///< Newest first.

@@ -226,14 +226,23 @@ std::string format_incidents(const Json& page) {
     incident["units"] = std::move(units);
     incident["notes"] = list_reservations(incident);
   }
-  return format_page(
-      named,
-      {"id", "onset_s", "units", "nadir_hz", "opening_count", "shed_mw", "customer_count", "notes"},
-      "No incident has been recorded.");
+  std::vector<std::string> keys = {
+      "id", "onset_s", "units", "nadir_hz", "opening_count", "shed_mw", "customer_count", "notes"};
+  if (std::ranges::any_of(page.at("items"), [](const Json& incident) {
+        return incident.value("battery_mw", 0.0) != 0;
+      })) {
+    keys.insert(keys.end() - 1, "battery_mw");
+  }
+  return format_page(named, keys, "No incident has been recorded.");
 }
 
 std::string format_incident(const Json& detail) {
+  const Json actions = detail.at("incident").value("unit_actions", Json::array());
   return format_incidents({{"items", Json::array({detail.at("incident")})}}) + '\n' +
+         (actions.empty()
+              ? ""
+              : format_table(actions, {"unit", "action", "commanded_mw", "delivered_mw"}, "") +
+                    '\n') +
          format_table(flatten_reasons(detail.at("openings")),
                       {"opened_s", "feeder", "load_mw", "rule", "unit", "bound_mw", "rank",
                        "preceding_mw", "unavailable_mw", "table_version"},
@@ -366,6 +375,14 @@ std::string format_shadow_trips(const Json& page) {
 std::string format_lines(const Json& lines) {
   return format_page(lines, {"line", "from_substation", "to_substation", "is_marked", "is_open"},
                      "Every line is in service.");
+}
+
+std::string format_controlled_units(const Json& units) {
+  return format_page(units,
+                     {"unit", "substation", "armed_for", "is_armed", "state", "output_mw",
+                      "offset_mw", "headroom_mw", "energy_mwh", "charge_percent"},
+                     "No unit has armed_for in units.csv.") +
+         format_fields("Batteries cover the first {battery_mw} MW of a loss.\n", units);
 }
 
 std::string format_outcome(const Json& outcome) {

@@ -31,6 +31,7 @@ std::string format_field_checks(const Json& checks);
 std::string format_shadow_mode(const Json& shadow);
 std::string format_shadow_trips(const Json& page);
 std::string format_lines(const Json& lines);
+std::string format_controlled_units(const Json& units);
 std::string format_outcome(const Json& outcome);
 
 }  // namespace zomara::cli

@@ -208,6 +208,7 @@ class DeploymentWriter {
                          [](const Peer& peer) { return peer.id.role == Role::concentrator; });
     config.options = {};  // It uses none, so a change of them need not restart it.
     config.max_terminal_mva = get_max_terminal_mva((*deployment_.grid)[unit]);
+    config.accepts_commands = (*deployment_.grid)[unit].control != UnitControl::none;
     if (config.has_fault_injection) {
       for (const FeederId feeder : list_link_relays(*deployment_.grid, unit)) {
         config.link_relays.push_back(to_node(feeder));

@@ -271,6 +271,10 @@ std::optional<RuleResult> size_loss(const RuleContext& context, const LossBelief
          context.inputs.opening_index < onset && context.bus.get_low_count() == 0);
     position_mw = mw = may_be_return ? 0 : std::min(mw, net_mw);
   }
+  // A fleet that works has commanded the batteries, which precede rank 1.
+  if (rule == LocalRule::share) {
+    position_mw = std::max(0.0, position_mw - context.header.battery_mw());
+  }
   const double earlier_mw =
       incident.is_further_loss(onset) ? incident.position_mw : incident.loss.earlier_mw;
   return RuleResult{rule, earlier_mw + position_mw, rule == LocalRule::whole,

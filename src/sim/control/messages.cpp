@@ -50,6 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BreakerStuck, feeders, is_stuck)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSwitching, feeder, is_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SensorFault, feeders, state, magnitude)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MeterFault, unit, state, magnitude, duration_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlFault, unit, share, delay_s, duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SchedulePlantEvent, time, event)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SchedulePlantEvents, events)
 
@@ -61,8 +62,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BreakerRecord, time, command_time, feeder, op
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IslandRecord, time, island, buses, is_energized, import_mw,
                                    imbalance_mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IslandFrequencyRecord, island, frequency)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnitCommandRecord, time, unit, is_trip, offset_mw, delivered_mw,
+                                   energy_mwh)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantRecord, frequency, losses, breakers, islands,
-                                   island_frequency)
+                                   island_frequency, unit_commands)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantRows, record, command_latencies_ms)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)

@@ -40,7 +40,7 @@ void Dispatcher::change_dispatch(std::size_t island, double mw) {
     const Unit& unit = grid_.units[index];
     const std::optional<double>& setpoint_mw = setpoint_mw_[index];
     if (!setpoint_mw || get_island(index) != island || unit.kind == UnitKind::inverter ||
-        ramps_.contains(to_id<UnitId>(index))) {
+        unit.control == UnitControl::relief || ramps_.contains(to_id<UnitId>(index))) {
       return 0.0;
     }
     // This floor lets fully loaded units back off once no other unit can.

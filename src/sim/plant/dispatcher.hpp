@@ -27,7 +27,7 @@ class Dispatcher {
   void advance_ramps(GridTime time);
 
   /// Shares `mw` among the units of `island` in proportion to their headroom, within their limits.
-  /// Solar and wind take no part.
+  /// Solar, wind and batteries that are armed for relief take no part.
   void change_dispatch(std::size_t island, double mw);
 
   /// Moves the power that the frequency error draws from governors and load into the dispatch.

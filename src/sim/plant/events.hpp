@@ -116,9 +116,19 @@ struct MeterFault {
   double duration_s = 0;
 };
 
-using PlantEvent = std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag,
-                                BreakerStuck, LocalSwitching, SensorFault, SupplyInterruption,
-                                ForcedOscillation, ShortCircuit, LineSwitching, MeterFault>;
+/// An armed unit delivers `share` of its commanded offset, and takes each command `delay_s` late.
+/// With a `share` of 0 it ignores trips too.
+struct ControlFault {
+  UnitId unit{};
+  double share = 0;
+  double delay_s = 0;
+  double duration_s = 0;
+};
+
+using PlantEvent =
+    std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag, BreakerStuck,
+                 LocalSwitching, SensorFault, SupplyInterruption, ForcedOscillation, ShortCircuit,
+                 LineSwitching, MeterFault, ControlFault>;
 
 /// Throws `InputError` if `event` names a unit, bus, line or feeder that `grid` lacks.
 void check_event_ids(const PlantEvent& event, const Grid& grid);

@@ -10,6 +10,7 @@
 #include "sim/plant/network_state.hpp"
 #include "sim/plant/sensors.hpp"
 #include "sim/plant/telemetry_source.hpp"
+#include "sim/plant/unit_actuators.hpp"
 #include "sim/plant/unit_sensors.hpp"
 
 namespace zomara {
@@ -62,6 +63,7 @@ class Plant::Implementation {
         dispatcher_(grid, network_.get_islands(), settings_.get_unit_outputs()),
         sensors_(grid, settings_, loads_, start_time),
         unit_sensors_(grid, settings_, sensors_.get_disturbances()),
+        unit_actuators_(grid, settings_),
         telemetry_source_(settings_, start_time),
         start_time_(start_time),
         time_(start_time),
@@ -88,6 +90,13 @@ class Plant::Implementation {
 
   void command_breaker(GridTime arrival_time, const BreakerCommand& command) {
     actions_.emplace(arrival_time, [=, this] { receive_command(arrival_time, command); });
+  }
+
+  void command_unit(GridTime arrival_time, const UnitCommand& command) {
+    if (to_index(command.unit) < grid_.units.size()) {
+      actions_.emplace(arrival_time + unit_actuators_.get_delay(arrival_time, command.unit),
+                       [=, this] { receive_unit_command(command); });
+    }
   }
 
   void advance_sample() {
@@ -134,12 +143,14 @@ class Plant::Implementation {
     while (state_time_ < time_) {
       // A short step after a loss shows the phasor filter the jump of the voltages.
       const Duration step = std::exchange(has_power_step_, false) ? min_step : max_step;
+      const GridTime previous_time = state_time_;
       state_time_ = std::min(round_up(time_, min_step), round_up(state_time_ + min_step, step));
       inputs_.load_mw = loads_.get_bus_loads_mw();
       inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
       update_network();
       if (trip_dead_islands()) {
-        inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
+        inputs_.setpoint_mw = unit_actuators_.apply_offsets(
+            state_time_, state_time_ - previous_time, dispatcher_.get_setpoints_mw());
         state_ = dynamics_->step_until(to_seconds(state_time_ - start_time_), inputs_);
       } else {
         state_ = make_uniform_state(grid_, 0, 0, std::vector<double>(grid_.units.size()));
@@ -217,6 +228,9 @@ class Plant::Implementation {
   }
 
   void apply_unit_protection() {
+    for (const UnitId unit : unit_actuators_.drain_energy(state_.unit_mw)) {
+      apply_event(UnitTrip{unit});
+    }
     for (std::size_t index = 0; index < grid_.units.size(); ++index) {
       const double deviation_pu = state_.unit_hz[index] / settings_.nominal_hz - 1;
       if (deviation_pu >= unit_under_frequency_pu && deviation_pu <= unit_over_frequency_pu) {
@@ -235,6 +249,8 @@ class Plant::Implementation {
   void take_samples() {
     sensors_.take_samples(time_, state_);
     unit_sensors_.take_samples(time_);
+    unit_actuators_.complete_samples(time_, unit_sensors_.get_samples());
+    unit_actuators_.record_changes(time_, record_.unit_commands);
     telemetry_ = telemetry_source_.scan_units(time_, dispatcher_.get_setpoints_mw(), state_.unit_mw,
                                               network_.get_tripped_lines());
     record_.frequency.push_back(measure_islands(Islands(grid_.buses.size())).front().frequency);
@@ -242,6 +258,20 @@ class Plant::Implementation {
       std::ranges::copy(measure_islands(network_.get_islands()),
                         std::back_inserter(record_.island_frequency));
     }
+  }
+
+  void receive_unit_command(const UnitCommand& command) {
+    const UnitId unit = command.unit;
+    if (!unit_actuators_.add_command(time_, command,
+                                     state_.frequency_hz[to_index(grid_[unit].bus)])) {
+      return;
+    }
+    actions_.emplace(time_ + from_seconds(settings_.min_breaker_time_ms / 1000), [=, this] {
+      if (dispatcher_.is_online(unit)) {
+        record_.unit_commands.push_back({time_, unit, /*is_trip=*/true});
+        apply_event(UnitTrip{unit});
+      }
+    });
   }
 
   void receive_command(GridTime arrival_time, const BreakerCommand& command) {
@@ -365,6 +395,8 @@ class Plant::Implementation {
 
   void apply_event(const MeterFault& fault) { unit_sensors_.start_fault(time_, fault); }
 
+  void apply_event(const ControlFault& fault) { unit_actuators_.start_fault(time_, fault); }
+
   const Grid& grid_;
   PlantSettings settings_;
   std::unique_ptr<Dynamics> dynamics_;
@@ -375,6 +407,7 @@ class Plant::Implementation {
   Dispatcher dispatcher_;
   Sensors sensors_;
   UnitSensors unit_sensors_;
+  UnitActuators unit_actuators_;
   TelemetrySource telemetry_source_;
   GridTime start_time_;
   GridTime time_;
@@ -403,6 +436,10 @@ void Plant::schedule_event(GridTime time, PlantEvent event) {
 
 void Plant::command_breaker(GridTime arrival_time, const BreakerCommand& command) {
   implementation_->command_breaker(arrival_time, command);
+}
+
+void Plant::command_unit(GridTime arrival_time, const UnitCommand& command) {
+  implementation_->command_unit(arrival_time, command);
 }
 
 void Plant::advance_sample() { implementation_->advance_sample(); }

@@ -6,6 +6,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/core/process_bus.hpp"
+#include "common/core/unit_command.hpp"
 #include "common/core/unit_sample.hpp"
 #include "common/protocol/telemetry.pb.h"
 #include "sim/plant/events.hpp"
@@ -28,6 +29,7 @@ class Plant {
   void schedule_event(GridTime time, PlantEvent event);
 
   void command_breaker(GridTime arrival_time, const BreakerCommand& command);
+  void command_unit(GridTime arrival_time, const UnitCommand& command);
 
   /// Integrates to the next sample instant and takes every relay's sample.
   void advance_sample();

@@ -55,6 +55,16 @@ struct BreakerRecord {
   TableVersion table_version{};
 };
 
+/// A change of an armed unit's offset, or its trip by command, which is also a loss.
+struct UnitCommandRecord {
+  GridTime time;
+  UnitId unit{};
+  bool is_trip = false;
+  double offset_mw = 0;     ///< As commanded.
+  double delivered_mw = 0;  ///< What that has added to the unit's setpoint.
+  double energy_mwh = 0;
+};
+
 /// The plant's ground truth, in time order.
 struct PlantRecord {
   std::vector<FrequencyRecord> frequency;
@@ -62,6 +72,7 @@ struct PlantRecord {
   std::vector<BreakerRecord> breakers;
   std::vector<IslandRecord> islands;
   std::vector<IslandFrequencyRecord> island_frequency;
+  std::vector<UnitCommandRecord> unit_commands;
 };
 
 }  // namespace zomara

@@ -20,6 +20,8 @@ struct PlantSettings {
   double frequency_noise_hz = 0.001;
   double load_voltage_exponent = 1;
   double voltage_noise_pu = 0.0005;
+  double state_of_charge =
+      0.5;  ///< Of each armed battery at the start, as a share of its capacity.
 
   // These take the plant outside of what the control centre assumes.
   double inertia_scale = 1;             ///< Multiplies every unit's true inertia.

@@ -15,7 +15,8 @@ enum class PlantStream : std::uint8_t {
   telemetry,
   breakers,
   local_switching,
-  unit_sensors
+  unit_sensors,
+  unit_actuators
 };
 
 Random make_plant_random(const PlantSettings& settings, PlantStream stream);

@@ -28,6 +28,7 @@ class UnitSensors {
 
   /// By unit. Each is missing until the dynamics have given terminal power for one filter window.
   const std::vector<UnitSample>& get_samples() const { return samples_; }
+  std::vector<UnitSample>& get_samples() { return samples_; }
 
  private:
   struct Channel {

@@ -129,6 +129,9 @@ class PlantDaemon {
   PlantRows take_rows() { return {plant_.take_record(), std::exchange(command_latencies_ms_, {})}; }
 
   void receive_commands() {
+    for (const ReceivedUnitCommand& received : bus_.take_unit_commands()) {
+      plant_.command_unit(received.arrival_time, received.command);
+    }
     for (const ReceivedCommand& received : bus_.take_commands()) {
       plant_.command_breaker(received.arrival_time, received.command);
       if (received.is_sample_decision) {

@@ -77,6 +77,7 @@ class RecordReader {
     read_feeders();
     read_plant_files();
     read_islands();
+    read_unit_commands();
     read_faults();
     read_tables();
     read_log();
@@ -174,6 +175,23 @@ class RecordReader {
     }
     std::ranges::stable_sort(record_.island_frequency, {},
                              [](const IslandFrequencyRow& row) { return row.frequency.time_s; });
+  }
+
+  void read_unit_commands() {
+    // The records of earlier releases lack this file.
+    if (!exists(directory_ / "unit_commands.csv")) {
+      return;
+    }
+    for (const CsvRow& row : read_rows("unit_commands.csv")) {
+      const auto unit = find_by_name<UnitId>(grid_.units, row.get_text("unit"));
+      if (!unit) {
+        row.throw_error(fmt::format("unknown unit \"{}\"", row.get_text("unit")));
+      }
+      record_.unit_commands.push_back({row.get_number("time_s"), *unit, row.get_boolean("is_trip"),
+                                       row.get_number("offset_mw"), row.get_number("delivered_mw"),
+                                       row.get_number("energy_mwh")});
+    }
+    std::ranges::stable_sort(record_.unit_commands, {}, &UnitCommandRow::time_s);
   }
 
   void read_faults() {

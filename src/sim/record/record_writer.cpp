@@ -71,6 +71,13 @@ void append_breakers(std::string& text, const RunRecord& record, const Grid& gri
   }
 }
 
+void append_unit_commands(std::string& text, const RunRecord& record, const Grid& grid) {
+  for (const UnitCommandRow& row : record.unit_commands) {
+    append_row(text, row.time_s, quote_cell(grid[row.unit].name), row.is_trip, row.offset_mw,
+               row.delivered_mw, row.energy_mwh);
+  }
+}
+
 void append_faults(std::string& text, const RunRecord& record, const Grid& grid) {
   for (const FaultRow& row : record.faults) {
     const std::string node =
@@ -183,7 +190,7 @@ struct RecordFile {
   void (*append_rows)(std::string& text, const RunRecord& record, const Grid& grid);
 };
 
-constexpr std::array<RecordFile, 13> record_files = {{
+constexpr std::array<RecordFile, 14> record_files = {{
     {"frequency.csv", "time_s,coi_hz,min_hz,max_hz,capacity_mw,headroom_mw\n", append_frequency},
     {"losses.csv", "time_s,source,mw\n", append_losses},
     {"breakers.csv",
@@ -193,6 +200,8 @@ constexpr std::array<RecordFile, 13> record_files = {{
      append_islands},
     {"island_frequency.csv", "time_s,island,coi_hz,min_hz,max_hz,capacity_mw,headroom_mw\n",
      append_island_frequency},
+    {"unit_commands.csv", "time_s,unit,is_trip,offset_mw,delivered_mw,energy_mwh\n",
+     append_unit_commands},
     {"faults.csv", "start_s,end_s,node,type,direction\n", append_faults},
     {"sensor_faults.csv", "start_s,end_s,feeder\n", append_sensor_faults},
     {"feeders.csv", "feeder,substation,sheddable,fallback_hz,fallback_delay_s,initial_rank\n",

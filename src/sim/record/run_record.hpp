@@ -55,6 +55,16 @@ struct BreakerRow {
   TableVersion table_version{};
 };
 
+/// See `UnitCommandRecord`.
+struct UnitCommandRow {
+  double time_s = 0;
+  UnitId unit{};
+  bool is_trip = false;
+  double offset_mw = 0;
+  double delivered_mw = 0;
+  double energy_mwh = 0;
+};
+
 /// `disconnect` is an `isolate` that also cuts the process bus. Only an external fault causes it.
 enum class FaultType : std::uint8_t { crash, pause, isolate, breaker_stuck, disconnect };
 
@@ -150,6 +160,7 @@ struct RunRecord {
   std::vector<CommandRow> commands;
   std::vector<IslandRow> islands;  ///< In time order. Before the first, the grid is one island.
   std::vector<IslandFrequencyRow> island_frequency;  ///< Every 20 ms while there are several.
+  std::vector<UnitCommandRow> unit_commands;         ///< In time order.
   std::vector<TrafficRow> traffic;  ///< While links had limits. No verdict reads it.
   double plant_start_s = 0;         ///< Before time 0. Only a study sets it, and no file holds it.
 };

@@ -45,8 +45,30 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
   }
 }
 
-IncidentReport describe_incident(const RunRecord& record, const IncidentSummary& summary,
-                                 double end_s) {
+void add_unit_actions(IncidentReport& incident, const Grid& grid, const RunRecord& record,
+                      double start_s, double end_s) {
+  std::map<UnitId, ReportedUnitAction> actions;
+  for (const UnitCommandRow& row : record.unit_commands) {
+    if (row.time_s < start_s || row.time_s >= end_s) {
+      continue;
+    }
+    ReportedUnitAction& action = actions[row.unit];
+    action.unit = grid[row.unit].name;
+    if (row.is_trip) {
+      action.action = UnitControl::trip;
+    } else if (std::abs(row.offset_mw) > std::abs(action.commanded_mw)) {
+      action.action = row.offset_mw > 0 ? UnitControl::relief : UnitControl::runback;
+      action.commanded_mw = row.offset_mw;
+    }
+    action.delivered_mw = row.delivered_mw;
+  }
+  for (auto& [unit, action] : actions) {
+    incident.unit_actions.push_back(std::move(action));
+  }
+}
+
+IncidentReport describe_incident(const Grid& grid, const RunRecord& record,
+                                 const IncidentSummary& summary, double end_s) {
   const double start_s = summary.start_s;
   IncidentReport incident{fmt::format("Incident at {:.3f} s", start_s), summary.nadir_hz};
   for (const std::optional<double>& relief_ms : summary.relief_ms) {
@@ -72,6 +94,7 @@ IncidentReport describe_incident(const RunRecord& record, const IncidentSummary&
     }
   }
   add_openings(incident, record, start_s, end_s);
+  add_unit_actions(incident, grid, record, start_s, std::min(end_s, last_loss_s + loss_recovery_s));
   return incident;
 }
 
@@ -98,7 +121,8 @@ void write_run_report(const std::filesystem::path& directory, const Scenario& sc
     const double end_s = index + 1 < verdict.incidents.size()
                              ? verdict.incidents[index + 1].start_s
                              : std::numeric_limits<double>::infinity();
-    report.incidents.push_back(describe_incident(record, verdict.incidents[index], end_s));
+    report.incidents.push_back(
+        describe_incident(*scenario.grid, record, verdict.incidents[index], end_s));
   }
   write_file(directory / "report.html",
              format_html_report(report, *scenario.grid, scenario.options));

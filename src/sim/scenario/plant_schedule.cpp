@@ -55,6 +55,10 @@ void append_plant_events(const ScenarioEvent& event, const std::vector<FeederId>
       schedule.push_back({start, MeterFault{event.unit, event.meter_state, event.magnitude,
                                             to_seconds(end - start)}});
       break;
+    case EventType::control_fault:
+      schedule.push_back({start, ControlFault{event.unit, event.magnitude, event.delay_ms / 1000,
+                                              to_seconds(end - start)}});
+      break;
     case EventType::local_switching:
       for (const FeederId feeder : feeders) {
         schedule.push_back({start, LocalSwitching{feeder, event.is_open}});

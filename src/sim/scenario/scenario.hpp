@@ -42,6 +42,7 @@ enum class EventType : std::uint8_t {
   breaker_stuck,
   sensor_fault,
   meter_fault,
+  control_fault,
   local_switching,
   set_price,
   manual_shed,

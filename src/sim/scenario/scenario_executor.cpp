@@ -85,6 +85,10 @@ void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& 
   for (const LossRecord& row : plant.losses) {
     record.losses.push_back({to_seconds(row.time - time_zero), row.source, row.mw});
   }
+  for (const UnitCommandRecord& row : plant.unit_commands) {
+    record.unit_commands.push_back({to_seconds(row.time - time_zero), row.unit, row.is_trip,
+                                    row.offset_mw, row.delivered_mw, row.energy_mwh});
+  }
   for (const BreakerRecord& row : plant.breakers) {
     record.breakers.push_back({to_seconds(row.time - time_zero),
                                to_seconds(row.command_time - time_zero), row.feeder, row.operation,

@@ -11,7 +11,7 @@
 namespace zomara {
 
 // Each array is indexed by its enum.
-inline constexpr std::array<std::string_view, 23> event_type_names = {"unit_trip",
+inline constexpr std::array<std::string_view, 24> event_type_names = {"unit_trip",
                                                                       "generation_loss",
                                                                       "unit_start",
                                                                       "load_ramp",
@@ -30,6 +30,7 @@ inline constexpr std::array<std::string_view, 23> event_type_names = {"unit_trip
                                                                       "breaker_stuck",
                                                                       "sensor_fault",
                                                                       "meter_fault",
+                                                                      "control_fault",
                                                                       "local_switching",
                                                                       "set_price",
                                                                       "manual_shed",
@@ -48,6 +49,7 @@ void visit_plant_keys(Settings& plant, Visitor&& visit) {
   visit("load_voltage_exponent", plant.load_voltage_exponent, NumberRange{0, 5});
   visit("inertia_scale", plant.inertia_scale, NumberRange{0.25, 4});
   visit("voltage_noise_pu", plant.voltage_noise_pu, NumberRange{0, 0.1});
+  visit("state_of_charge", plant.state_of_charge, NumberRange{0, 1});
   visit("line_reactance_scale", plant.line_reactance_scale, NumberRange{0.25, 4});
   visit("filter_cycles", plant.filter_cycles, NumberRange{0.5, 20});
   visit("frames_per_s", plant.frames_per_s, NumberRange{25, 120});
@@ -176,6 +178,12 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       } else {
         visitor.visit_optional_number("magnitude", event.magnitude, NumberRange{-1000, 1000});
       }
+      visitor.visit_fault_duration();
+      break;
+    case EventType::control_fault:
+      visitor.visit_unit();
+      visitor.visit_optional_number("magnitude", event.magnitude, NumberRange{0, 1});
+      visitor.visit_optional_number("delay_ms", event.delay_ms, delay_ms);
       visitor.visit_fault_duration();
       break;
     case EventType::local_switching:

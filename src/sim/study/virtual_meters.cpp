@@ -28,6 +28,7 @@ VirtualMeters::VirtualMeters(Environment& environment, ConditionReader get_condi
                          scenario.server_counts.concentrator_count);
     link_relays_.push_back(list_link_relays(grid, to_id<UnitId>(index)));
   }
+  environment.network.attach_meters(std::bind_front(&VirtualMeters::receive_command, this));
 }
 
 /// Meters share the relays' PMUs and processors.
@@ -54,18 +55,29 @@ void VirtualMeters::publish_samples() {
                                      });
 }
 
-bool VirtualMeters::is_link_up(std::size_t unit_index) const {
+bool VirtualMeters::is_link_up(std::size_t unit_index, bool NodeCondition::*is_lost) const {
   const std::vector<FeederId>& relays = link_relays_[unit_index];
   return relays.empty() || std::ranges::any_of(relays, [&](FeederId relay) {
            const NodeCondition condition = get_condition_(relay);
-           return condition.is_running() && !condition.is_outbound_lost;
+           return condition.is_running() && !(condition.*is_lost);
          });
+}
+
+void VirtualMeters::receive_command(NodeId sender, const wire::UnitCommand& command) {
+  if (command.unit() >= meters_.size() ||
+      !is_link_up(command.unit(), &NodeCondition::is_inbound_lost)) {
+    return;
+  }
+  const GridTime now = environment_.scheduler.get_time();
+  if (const auto merged = meters_[command.unit()].handle_command(now, sender, command)) {
+    environment_.plant.command_unit(now + breaker_command_latency.draw_latency(random_), *merged);
+  }
 }
 
 void VirtualMeters::deliver_samples(GridTime time, const std::vector<UnitSample>& samples) {
   for (std::uint32_t index = 0; index < meters_.size(); ++index) {
     meters_[index].handle_sample(time, samples[index], outbox_);
-    if (is_link_up(index)) {
+    if (is_link_up(index, &NodeCondition::is_outbound_lost)) {
       const Duration latency = network_latency.draw_latency(random_);
       for (const OutgoingMessage& outgoing : outbox_) {
         environment_.network.send_envelope(

@@ -27,7 +27,8 @@ class VirtualMeters {
   };
 
   Duration draw_sample_latency();
-  bool is_link_up(std::size_t unit_index) const;
+  bool is_link_up(std::size_t unit_index, bool NodeCondition::*is_lost) const;
+  void receive_command(NodeId sender, const wire::UnitCommand& command);
   void deliver_samples(GridTime time, const std::vector<UnitSample>& samples);
 
   Environment& environment_;

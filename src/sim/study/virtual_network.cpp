@@ -46,6 +46,13 @@ void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
           streams_.get_stream({StreamKind::message_latency, sender, {}, message_type}));
     }
     const NodeId destination = outgoing.destination;
+    if (destination.role == Role::meter) {
+      return impair_datagram(sender, destination, message_type, [&](Duration injected_delay) {
+        scheduler_.schedule_after(latency + link_delay + injected_delay, [=, this] {
+          receive_command_(sender, outgoing.message->unit_command());
+        });
+      });
+    }
     VirtualNode* receiver = nodes_.at(to_index(destination.role)).at(destination.index);
     const auto deliver = [&](Duration injected_delay) {
       datagrams_.push_item(latency + link_delay + injected_delay,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "common/protocol/envelope.hpp"
@@ -23,6 +24,13 @@ class VirtualNetwork {
 
   /// Nodes of one role attach in index order.
   void attach_node(VirtualNode& node);
+
+  using CommandReceiver = std::function<void(NodeId sender, const wire::UnitCommand& command)>;
+
+  /// `receive_command` gets every message that reaches a meter.
+  void attach_meters(CommandReceiver receive_command) {
+    receive_command_ = std::move(receive_command);
+  }
 
   void set_conditions(const SetNetworkConditions& conditions) { conditions_ = conditions; }
 
@@ -82,6 +90,7 @@ class VirtualNetwork {
   SubstationLinks links_;
   SetNetworkConditions conditions_;
   std::array<std::vector<VirtualNode*>, 3> nodes_;  ///< By role, then index.
+  CommandReceiver receive_command_;
   DelayQueue<Datagram> datagrams_;
 };
 

@@ -9,6 +9,7 @@
 #include "common/input/toml_table.hpp"
 #include "sim/plant/plant.hpp"
 #include "sim/scenario/assignments.hpp"
+#include "sim/sweep/batteries_profile.hpp"
 #include "sim/sweep/corner_cases_profile.hpp"
 #include "sim/sweep/cut_off_profile.hpp"
 #include "sim/sweep/events_profile.hpp"
@@ -319,6 +320,8 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_links(draft, 256);
     case Profile::links_slow:
       return draw_links(draft, 64);
+    case Profile::batteries:
+      return draw_batteries(draft);
     default:
       return draw_relief(draft, profile);
   }

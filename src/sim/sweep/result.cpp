@@ -33,7 +33,7 @@ bool has_urgent_import(const RecordedIncident& incident, const Scenario& scenari
 IncidentResult make_incident_result(const IncidentSummary& summary, const Scenario& scenario) {
   IncidentResult result{.deficit_mw = summary.deficit_mw,
                         .net_deficit_mw = summary.net_deficit_mw,
-                        .shed_mw = summary.shed_mw,
+                        .shed_mw = summary.shed_mw + summary.battery_mw,
                         .nadir_hz = summary.nadir_hz,
                         .peak_hz = summary.peak_hz,
                         .order_inversion_ms = summary.inversions.longest_ms,

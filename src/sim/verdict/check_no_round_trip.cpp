@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "sim/verdict/battery_history.hpp"
 #include "sim/verdict/checks.hpp"
 
 namespace zomara {
@@ -84,10 +85,15 @@ void check_cut_off_relays(const RecordIndex& run, const RecordedIncident& incide
   const auto is_recent_isolation = [&](const FaultRow& fault) {
     return fault.type == FaultType::isolate && fault.start_s > earliest_isolation_s;
   };
+  // Batteries precede rank 1, unless no command can reach them.
+  const double battery_mw = run.is_wide_area_down(loss.time_s, deadline_s)
+                                ? 0
+                                : sum_battery_headroom_mw(run, incident, /*is_dependable=*/false);
   std::map<TableVersion, std::map<FeederId, std::uint32_t>> leading_ranks;
   for (const auto& [version, ranking] : run.record.rankings) {
     if (has_plausible_loads(run, version, fleet_version)) {
-      leading_ranks[version] = find_leading_ranks(ranking, required_deficit_share * loss.mw);
+      leading_ranks[version] =
+          find_leading_ranks(ranking, required_deficit_share * loss.mw - battery_mw);
     }
   }
   for (std::size_t index = 0; index < run.grid.feeders.size(); ++index) {

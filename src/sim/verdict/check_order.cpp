@@ -151,6 +151,7 @@ void check_openings(const RecordIndex& run, const RecordedIncident& incident,
 }  // namespace
 
 void check_order(const RecordIndex& run, ViolationList& violations) {
+  check_batteries_first(run, violations);
   for (const auto& item : run.record.rankings) {
     const TableCommitRow* committed = run.find_table(item.first);
     const TableCommitRow table = committed != nullptr ? *committed : TableCommitRow{item.first};

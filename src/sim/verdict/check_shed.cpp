@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sim/verdict/battery_history.hpp"
 #include "sim/verdict/checks.hpp"
 #include "sim/verdict/net_deficit.hpp"
 
@@ -44,7 +45,8 @@ bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
       run.get_frequency_range(time_s - 1, time_s, bus).min_hz <
       run.scenario.options.steady_minimum_hz + run.scale_hz(sensor_margin_hz);
   return run.islands.is_energized(bus, opening.command_time_s) &&
-         (follows_loss || (is_under_frequency && may_have_deficit(run, bus, time_s)));
+         (follows_loss || is_battery_giving_up(run, bus, time_s) ||
+          (is_under_frequency && may_have_deficit(run, bus, time_s)));
 }
 
 void check_causes(const RecordIndex& run, ViolationList& violations) {
@@ -122,6 +124,17 @@ std::optional<double> find_over_shed_mw(const RecordIndex& run, const RecordedIn
       return incident.get_shed_mw(until_s);
     }
   }
+  // Batteries can take their relief back, so theirs counts only once it has settled.
+  if (const double time_s = get_settled_time_s(incident); time_s <= until_s) {
+    const double battery_mw = get_battery_relief_mw(run, incident, time_s);
+    shed_mw = incident.get_shed_mw(time_s) + battery_mw;
+    if (battery_mw > 0 && !incident.is_interrupted &&
+        shed_mw >
+            limit_mw + deficit.repeated_mw +
+                std::max(0.0, get_switched_load_mw(run.scenario, incident, deficit.last_loss_s))) {
+      return shed_mw;
+    }
+  }
   return std::nullopt;
 }
 
@@ -160,7 +173,11 @@ void check_amount(const RecordIndex& run, const RecordedIncident& incident,
       report_amount("over_shed", *shed_mw);
     }
   }
-  const double shed_mw = incident.get_shed_mw(incident.end_s);
+  // Feeders that replace a battery later must not count beside it.
+  const double settled_s = get_settled_time_s(incident);
+  const double battery_mw = get_battery_relief_mw(run, incident, settled_s);
+  const double shed_mw =
+      incident.get_shed_mw(battery_mw == 0 ? incident.end_s : settled_s) + battery_mw;
   if (!incident.is_interrupted && shed_mw < get_min_shed_mw(run, incident, deficit)) {
     report_amount("under_shed", shed_mw);
   }
@@ -173,7 +190,8 @@ bool has_unscheduled_loss(const RecordIndex& run) {
     if (incident.has_unscheduled_trip(run.scenario)) {
       return true;
     }
-    count += std::ssize(incident.losses) - (incident.starts_with_import ? 1 : 0);
+    count += std::ssize(incident.losses) - (incident.starts_with_import ? 1 : 0) -
+             std::ssize(incident.commanded_trips);
   }
   return count > std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss);
 }
@@ -195,6 +213,7 @@ void check_shed(const RecordIndex& run, ViolationList& violations) {
                              row_count, duration_s);
   }
   check_causes(run, violations);
+  check_unit_commands(run, violations);
   if (has_unscheduled_loss(run)) {
     violations.add_violation(collapse_kind, "a unit tripped on its own protection");
   }

@@ -44,6 +44,12 @@ void check_no_round_trip(const RecordIndex& run, ViolationList& violations);
 void check_headroom(const RecordIndex& run, const std::vector<CommandRow>& requests,
                     ViolationList& violations);
 
+/// The part of `check_shed` that finds a command to a unit with no cause.
+void check_unit_commands(const RecordIndex& run, ViolationList& violations);
+
+/// The part of `check_order` that puts working batteries before rank 1.
+void check_batteries_first(const RecordIndex& run, ViolationList& violations);
+
 IncidentSummary summarize_incident(const RecordIndex& run, const RecordedIncident& incident);
 
 }  // namespace zomara

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sim/verdict/battery_history.hpp"
 #include "sim/verdict/checks.hpp"
 #include "sim/verdict/net_deficit.hpp"
 
@@ -9,13 +10,23 @@ namespace {
 
 constexpr double relief_share = 0.9;
 
-/// Returns the time from `loss` until the incident's openings add up to `target_mw`.
-std::optional<double> find_relief_ms(const RecordedIncident& incident, const LossRow& loss,
-                                     double target_mw) {
+/// Returns the time from `loss` until the incident's openings and batteries add up to `target_mw`.
+std::optional<double> find_relief_ms(const RecordIndex& run, const RecordedIncident& incident,
+                                     const LossRow& loss, double target_mw) {
+  std::multimap<double, double> openings_mw;  // By time.
   for (const BreakerRow* opening : incident.openings) {
-    target_mw -= opening->mw;
-    if (target_mw <= 0) {
-      return 1000 * std::max(0.0, opening->time_s - loss.time_s);
+    openings_mw.emplace(opening->time_s, opening->mw);
+  }
+  for (const UnitCommandRow& row : run.record.unit_commands) {
+    if (row.delivered_mw > 0 && row.time_s > incident.start_s &&
+        row.time_s < get_settled_time_s(incident)) {
+      openings_mw.emplace(row.time_s, 0);
+    }
+  }
+  for (const auto& [time_s, mw] : openings_mw) {
+    target_mw -= mw;
+    if (target_mw <= get_battery_relief_mw(run, incident, time_s)) {
+      return 1000 * std::max(0.0, time_s - loss.time_s);
     }
   }
   return std::nullopt;
@@ -90,14 +101,17 @@ IncidentSummary summarize_incident(const RecordIndex& run, const RecordedInciden
       .is_island_collapsed =
           incident.island != nullptr && incident.has_unscheduled_trip(run.scenario),
       .inversions = measure_inversions(run, incident),
+      .battery_mw = get_battery_relief_mw(run, incident, get_settled_time_s(incident)),
   };
   double deficit_mw = 0;
   for (std::size_t index = 0; index < incident.losses.size(); ++index) {
     const LossRow& loss = incident.losses[index];
     deficit_mw += loss.mw - incident.repeated_mw[index];
-    const double target_mw = std::min(incident.get_shed_mw(loss.time_s) + relief_share * loss.mw,
-                                      relief_share * deficit_mw);
-    summary.relief_ms.push_back(find_relief_ms(incident, loss, target_mw));
+    const double target_mw =
+        std::min(incident.get_shed_mw(loss.time_s) +
+                     get_battery_relief_mw(run, incident, loss.time_s) + relief_share * loss.mw,
+                 relief_share * deficit_mw);
+    summary.relief_ms.push_back(find_relief_ms(run, incident, loss, target_mw));
   }
   return summary;
 }

@@ -94,6 +94,12 @@ class IncidentGrouper {
           .start_s = loss.time_s, .island = history_.find_island(bus, loss.time_s)});
     }
     append_loss(*incident, loss);
+    for (const UnitCommandRow& row : record_.unit_commands) {
+      if (row.is_trip && row.time_s == loss.time_s &&
+          (*scenario_.grid)[row.unit].name == loss.source) {
+        incident->commanded_trips.push_back(row.unit);
+      }
+    }
   }
 
   /// Ends the incidents of the buses of `island`. Returns whether that interrupts one.
@@ -160,7 +166,8 @@ double RecordedIncident::sum_repeated_mw() const {
 bool RecordedIncident::has_unscheduled_trip(const Scenario& scenario) const {
   return std::ranges::any_of(losses, [&](const LossRow& loss) {
     const std::optional<UnitId> unit = find_by_name<UnitId>(scenario.grid->units, loss.source);
-    return unit && std::ranges::none_of(scenario.events, [&](const ScenarioEvent& event) {
+    return unit && std::ranges::count(commanded_trips, *unit) == 0 &&
+           std::ranges::none_of(scenario.events, [&](const ScenarioEvent& event) {
              return event.type == EventType::unit_trip && event.unit == *unit &&
                     std::abs(loss.time_s - event.at_s) < loss_tolerance_s;
            });

@@ -32,6 +32,7 @@ struct RecordedIncident {
   std::vector<LossRow> losses;
   /// By loss, the generation that an earlier loss has already counted, and that returned between.
   std::vector<double> repeated_mw;
+  std::vector<UnitId> commanded_trips;  ///< Those of `losses` that the system has commanded.
   BreakerRows openings;
 
   /// A bus of `island`, to select its frequency.
@@ -39,7 +40,7 @@ struct RecordedIncident {
   double get_last_loss_s() const { return losses.back().time_s; }
   double get_shed_mw(double before_s) const;
   double sum_repeated_mw() const;
-  /// True if a unit tripped that no event of `scenario` trips at that time.
+  /// True if a unit tripped that no event of `scenario` trips at that time, and no command.
   bool has_unscheduled_trip(const Scenario& scenario) const;
 };
 

@@ -54,6 +54,9 @@ std::string format_incident(const IncidentSummary& incident) {
   if (incident.deficit_mw > 0) {
     text += fmt::format(", {:.1f}% of the deficit", 100 * incident.shed_mw / incident.deficit_mw);
   }
+  if (incident.battery_mw != 0) {
+    text += fmt::format("\n  battery {:.1f} MW", incident.battery_mw);
+  }
   text += fmt::format("\n  nadir   {:.3f} Hz\n", incident.nadir_hz);
   const OrderInversions& inversions = incident.inversions;
   if (inversions.skipped_count > 0) {

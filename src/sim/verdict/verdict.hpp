@@ -65,6 +65,7 @@ struct IncidentSummary {
   bool is_wide_area_down = false;
   bool is_island_collapsed = false;  ///< After a split, a unit's own protection tripped it here.
   OrderInversions inversions;
+  double battery_mw = 0;  ///< The batteries' relief, which `shed_mw` omits.
 };
 
 struct Verdict {

@@ -11,7 +11,15 @@
 namespace zomara {
 namespace {
 
+Grid load_armed_grid() {
+  Grid grid = load_grid();
+  grid.units.front().control = UnitControl::runback;
+  return grid;
+}
+
 struct OpenApi : testing::Test, ApiCluster {
+  OpenApi() : ApiCluster(load_armed_grid()) {}
+
   const Json& resolve_reference(const Json& node) const {
     return node.contains("$ref") ? document.at(Json::json_pointer(node.value("$ref", "").substr(1)))
                                  : node;
@@ -67,7 +75,8 @@ struct OpenApi : testing::Test, ApiCluster {
   Json bodies = Json::parse(R"({
     "/api/v1/settings": {"feeders": ["F009"], "continuity_price": 7, "is_protected": false,
                          "inhibit_duration_s": 600, "should_rotate": true,
-                         "rotation_period_s": 86400, "reserve_credit": 0.5},
+                         "rotation_period_s": 86400, "reserve_credit": 0.5,
+                         "units": ["G01"], "is_armed": false},
     "/api/v1/settings/preview": {"should_rotate": true},
     "/api/v1/restore": {"mw": 5, "feeders": ["F001"], "operator": "Ana"},
     "/api/v1/what-if": {"units": ["G02"], "lines": ["L05"], "dispatch": "peak"},

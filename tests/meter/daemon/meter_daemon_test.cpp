@@ -87,6 +87,30 @@ TEST_F(MeterRealTime, ReportsOfflineUnitFromAnotherHost) {
   EXPECT_EQ(reading.output_mw(0), 0);
 }
 
+TEST_F(MeterRealTime, PassesCommandToPlantFromEitherHost) {
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    NodeConfig config = make_meter_config(index);
+    config.accepts_commands = true;
+    start_node(config, process);
+    std::vector<ReceivedUnitCommand> commands;
+    for (int attempt = 0; attempt < 100 && commands.empty(); ++attempt) {
+      auto message = std::make_shared<wire::Message>();
+      wire::UnitCommand& command = *message->mutable_unit_command();
+      command.set_unit(index);
+      command.set_offset_mw(7);
+      command.set_expiry_ns(to_nanoseconds(publisher->get_now().grid + unit_command_lifetime));
+      Outbox outbox = {{{Role::meter, index}, message}};
+      channel->send_messages(publisher->get_now(), outbox);
+      receive_reading(index, 5);
+      commands = publisher->take_unit_commands();
+      std::erase_if(commands,
+                    [&](const auto& entry) { return entry.command.unit != UnitId{index}; });
+    }
+    ASSERT_FALSE(commands.empty());
+    EXPECT_EQ(commands.front().command.offset_mw, 7);
+  }
+}
+
 TEST_F(MeterRealTime, ReadingUnderAnotherKeyIsRejected) {
   NodeConfig config = make_meter_config(0);
   config.keys = make_meter_config(1).keys;

@@ -25,6 +25,21 @@ class MeterTest : public testing::Test {
   Outbox outbox;
 };
 
+TEST_F(MeterTest, MergesUnexpiredCommandsOfConcentratorsByMagnitude) {
+  const auto send_command = [&](NodeId sender, Duration time, float offset_mw) {
+    wire::UnitCommand command;
+    command.set_offset_mw(offset_mw);
+    command.set_expiry_ns(to_nanoseconds(start_time + time + unit_command_lifetime));
+    return meter.handle_command(start_time + time, sender, command);
+  };
+  EXPECT_FALSE(send_command({Role::coordinator, 0}, 0ms, 5));
+  EXPECT_FALSE(send_command({Role::concentrator, 0}, 0ms, NAN));
+  EXPECT_EQ(send_command({Role::concentrator, 0}, 20ms, 9).value().offset_mw, 9);
+  EXPECT_FALSE(send_command({Role::concentrator, 0}, 0ms, 20)) << "it was overtaken";
+  EXPECT_EQ(send_command({Role::concentrator, 1}, 40ms, 4).value().offset_mw, 9);
+  EXPECT_EQ(send_command({Role::concentrator, 1}, 240ms, 4).value().offset_mw, 4);
+}
+
 TEST_F(MeterTest, SendsHistoryNewestFirstToEveryConcentrator) {
   add_sample(0, {UnitStatus::online, 50, 5});
   add_sample(1, {UnitStatus::online, 51, 6});

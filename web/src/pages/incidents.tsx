@@ -68,6 +68,11 @@ function makeColumns(selectIncident: (id: number) => void): Column<Schemas["Inci
       renderCell: (row) => formatExtreme(row, row.peak_hz, "≥"),
     },
     { title: "Shed MW", isNumeric: true, renderCell: formatShed },
+    {
+      title: "Battery MW",
+      isNumeric: true,
+      renderCell: (row) => formatNumber(row.battery_mw ?? 0, 1),
+    },
     { title: "Openings", isNumeric: true, renderCell: (row) => formatCount(row.opening_count) },
     { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },
   ];

@@ -1,0 +1,43 @@
+#include "common/core/promises.hpp"
+#include "sim/verdict/battery_history.hpp"
+#include "sim/verdict/checks.hpp"
+#include "sim/verdict/net_deficit.hpp"
+
+namespace zomara {
+
+void check_unit_commands(const RecordIndex& run, ViolationList& violations) {
+  const auto has_deficit_event = [&](double time_s) {
+    return std::ranges::any_of(run.scenario.events, [&](const ScenarioEvent& event) {
+      return event.at_s <= time_s &&
+             (event.type == EventType::load_ramp || event.type == EventType::restore ||
+              (event.type == EventType::load_step && std::abs(event.mw) > max_switching_mw));
+    });
+  };
+  if (const auto& rows = run.record.unit_commands;
+      !rows.empty() && !has_deficit_event(rows.front().time_s) &&
+      (run.incidents.empty() || rows.front().time_s < run.incidents.front().start_s)) {
+    violations.add_violation("false_command", "{} was commanded at {:.3f} s with no loss",
+                             run.grid[rows.front().unit].name, rows.front().time_s);
+  }
+}
+
+void check_batteries_first(const RecordIndex& run, ViolationList& violations) {
+  for (const RecordedIncident& incident : run.incidents) {
+    const double time_s = get_settled_time_s(incident);
+    const double headroom_mw = sum_battery_headroom_mw(run, incident, /*is_dependable=*/true);
+    if (headroom_mw == 0 || incident.is_interrupted || run.is_fleet_in_fallback(incident) ||
+        run.is_wide_area_down(incident.start_s, time_s)) {
+      continue;
+    }
+    const double shed_mw = incident.get_shed_mw(time_s);
+    const double unused_mw = headroom_mw - get_battery_relief_mw(run, incident, time_s);
+    if (std::min(shed_mw, unused_mw) > get_shed_tolerance_mw(incident.deficit_mw)) {
+      violations.add_violation("battery_unused",
+                               "incident at {:.2f} s: shed {:.1f} MW while batteries had {:.1f} MW "
+                               "to spare",
+                               incident.start_s, shed_mw, unused_mw);
+    }
+  }
+}
+
+}  // namespace zomara
