@@ -54,7 +54,12 @@ export function writeBatteryIsland(stateDirectory: string) {
     ...{ unit, substation: "Bay", type: "battery", max_mw: "30", rating_mva: "33" },
     ...{ energy_mwh: "20", armed_for: "relief" },
   });
-  appendRow("dispatch.csv", ["online"], { dispatch: "evening", unit, output_mw: "0", online: "true" });
+  appendRow("dispatch.csv", ["online"], {
+    dispatch: "evening",
+    unit,
+    output_mw: "0",
+    online: "true",
+  });
   writeDeployment(stateDirectory);
 }
 

@@ -36,6 +36,13 @@ void UnitCommandLatch::add_command(GridTime now, const UnitCommand& command, dou
   expiry_ = command.expiry;
 }
 
+void UnitCommandLatch::resume_offset(GridTime now, double mw) {
+  offset_mw_ = held_mw_ = control_ == UnitControl::relief ? std::clamp(mw, 0.0, span_mw_)
+                                                          : std::clamp(mw, -span_mw_, 0.0);
+  peak_mw_ = std::abs(held_mw_);
+  expiry_ = now;
+}
+
 void UnitCommandLatch::clear_offset() { offset_mw_ = held_mw_ = peak_mw_ = 0; }
 
 double UnitCommandLatch::get_offset_mw(GridTime now) const {

@@ -33,6 +33,9 @@ class UnitCommandLatch {
   /// `frequency_hz` is the unit's own, or NaN. An expired command is ignored.
   void add_command(GridTime now, const UnitCommand& command, double frequency_hz);
 
+  /// Continues from an offset that the unit has already, which then fades.
+  void resume_offset(GridTime now, double mw);
+
   /// Forgets the offset, as a unit does when it goes offline.
   void clear_offset();
 

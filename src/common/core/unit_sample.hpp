@@ -24,6 +24,8 @@ struct UnitSample {
   float offset_mw = 0;
   float energy_mwh = std::numeric_limits<float>::quiet_NaN();
   bool has_trip_command = false;
+  /// Only a gateway sets it, to supervise commands. The process bus omits it.
+  float frequency_hz = std::numeric_limits<float>::quiet_NaN();
 };
 
 /// The largest MW or Mvar that a working meter reads. A machine feeds a fault with its rating

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/core/dependable_reserve.hpp"
 #include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
@@ -23,10 +24,6 @@ constexpr Duration max_status_lag = 2500ms;
 
 /// No governor lowers a machine's output by this share of its capacity from one scan to the next.
 constexpr double abrupt_fall_share = 0.2;
-
-/// The share of the steady band's lower half that governors may use in steady state. Twice this
-/// misses the recovery limit (journal/shed-policy.md).
-constexpr double dependable_band_share = 0.375;
 
 /// No grid carries its load with less than this share of the generation that it had.
 constexpr double min_supply_share = 0.5;
@@ -72,24 +69,12 @@ std::uint64_t encode_online_units(const Grid& grid, const UnitState& units) {
 
 void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitState& units,
                      const stored::Inertia& inertia, stored::TableRows& table) {
-  const double deviation_hz =
-      dependable_band_share * (options.nominal_hz - options.steady_minimum_hz);
   double energy_mw_s = 0;
-  double reserve_mw = 0;
-  double largest_reserve_mw = 0;
+  UnitOutputs outputs_mw(grid.units.size());
   for (std::size_t index = 0; index < grid.units.size(); ++index) {
     if (units.is_online(index)) {
-      const Unit& unit = grid.units[index];
-      const double droop_mw = unit.max_mw / (unit.droop_pu * options.nominal_hz) * deviation_hz;
-      const double headroom_mw = std::max(0.0, unit.max_mw - units.output_mw[index]);
-      // The headroom of a battery that gives relief would count twice.
-      const double unit_reserve_mw =
-          unit.control == UnitControl::relief
-              ? 0
-              : std::min({unit.primary_response_mw, headroom_mw, droop_mw});
-      energy_mw_s += unit.get_kinetic_energy_mw_s();
-      reserve_mw += unit_reserve_mw;
-      largest_reserve_mw = std::max(largest_reserve_mw, unit_reserve_mw);
+      energy_mw_s += grid.units[index].get_kinetic_energy_mw_s();
+      outputs_mw[index] = units.output_mw[index];
     }
   }
   wire::TableHeader& header = *table.mutable_header();
@@ -108,7 +93,8 @@ void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitS
   header.set_kinetic_energy_mw_s(static_cast<float>(energy_mw_s * inertia.factor()));
   header.set_inertia_factor(static_cast<float>(inertia.factor()));
   header.set_inertia_relative_sigma(static_cast<float>(inertia.relative_sigma()));
-  header.set_dependable_reserve_mw(static_cast<float>(reserve_mw - largest_reserve_mw));
+  header.set_dependable_reserve_mw(
+      static_cast<float>(compute_dependable_reserve_mw(grid, options, outputs_mw)));
 }
 
 bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {

@@ -21,6 +21,7 @@
 #include "devices/daemon/gateway_lock.hpp"
 #include "devices/daemon/protocols.hpp"
 #include "devices/daemon/sample_publisher.hpp"
+#include "devices/daemon/unit_controls.hpp"
 #include "devices/daemon/unit_publisher.hpp"
 #include "devices/points/host_points.hpp"
 
@@ -68,7 +69,8 @@ class DeviceDaemon {
         clock_(clock),
         link_(link),
         goose_(goose),
-        bank_(config.data_directory, list_peak_loads(grid, feeders_)) {
+        bank_(config.data_directory, list_peak_loads(grid, feeders_)),
+        unit_controls_(config, grid, rows.units, [&clock] { return clock.get_now().grid; }) {
     for (const FeederId feeder : feeders_) {
       bank_.update_tracker(
           feeder, [&](BreakerTracker& tracker) { tracker.set_breaker_times(config.options); });
@@ -153,7 +155,8 @@ class DeviceDaemon {
       unit_publisher_.publish_sample(
           unit_stream_index,
           {.time = sample.time,
-           .units = goose_.apply_statuses(clock_.get_now().grid, units, sample)});
+           .units = unit_controls_.complete_samples(
+               units, goose_.apply_statuses(clock_.get_now().grid, units, sample))});
       if (feeder_stream_index) {
         publish_sample(*feeder_stream_index, sample);
       }
@@ -215,6 +218,9 @@ class DeviceDaemon {
         link_.add_fault(wire::DEVICE_BREAKER, std::move(*fault));
       }
     }
+    for (DeviceFault& fault : unit_controls_.list_faults()) {
+      link_.add_fault(wire::DEVICE_BREAKER, std::move(fault));
+    }
     const auto add_host_fault = [&](const std::string& cause) {
       link_.add_fault(wire::DEVICE_HOST,
                       {fmt::format("Host {}: {}", config_.self.address, cause), feeders_});
@@ -242,6 +248,7 @@ class DeviceDaemon {
   CoordinatorLink& link_;
   GooseStation& goose_;
   BreakerBank bank_;
+  UnitControls unit_controls_;
   UnitPublisher unit_publisher_{config_.runtime_directory};
   SamplePublisher publisher_{*layout_, bank_};
   std::deque<BreakerGroup> devices_;

@@ -43,6 +43,9 @@ class TcpConnection : public ModbusConnection {
 
   void read_block(PollBlock& block) override;
   CoilResponse write_coil(std::uint16_t address, bool value) override;
+  std::string write_register(std::uint16_t address, std::uint16_t value) override {
+    return check_result(modbus_write_register(context_.get(), address, value));
+  }
 
  private:
   std::unique_ptr<modbus_t, void (*)(modbus_t*)> context_;

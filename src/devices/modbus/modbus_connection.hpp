@@ -27,6 +27,8 @@ class ModbusConnection {
   /// Sets `block.values`, or `block.error` if the device responds with an exception.
   virtual void read_block(PollBlock& block) = 0;
   virtual CoilResponse write_coil(std::uint16_t address, bool value) = 0;
+  /// Returns the device's exception, or an empty string.
+  virtual std::string write_register(std::uint16_t address, std::uint16_t value) = 0;
 };
 
 /// Connects over Modbus TCP, or throws `ModbusError`.

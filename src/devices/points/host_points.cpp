@@ -56,6 +56,8 @@ PointRows select_host_points(const PointRows& rows, const std::vector<NodeId>& n
   });
   const std::map<DeviceAddress, PointRows> streams = group_by_stream(selected);
   std::size_t count = group_points(selected.feeders, &FeederPoints::breaker_device).size();
+  count += std::ranges::count_if(selected.units,
+                                 [](const UnitPoints& row) { return row.control.has_value(); });
   for (const auto& [stream, group] : streams) {
     count += stream.has_data_socket() ? 2 : 1;
   }

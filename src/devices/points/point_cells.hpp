@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "common/input/csv_table.hpp"
@@ -9,11 +10,18 @@
 
 namespace zomara {
 
+/// Indexed by `ModbusTable`.
+inline constexpr std::array<std::string_view, 4> table_names = {"coil", "discrete", "holding",
+                                                                "input"};
+
 DeviceAddress read_address(const CsvRow& row, std::string_view column, bool is_modbus);
 
 /// `other_values` begins the list of valid values in an error.
 GoosePoint read_goose_point(const CsvRow& row, std::string_view column,
                             std::string_view other_values = {});
+
+/// `other_values` begins the list of valid values in an error.
+ModbusPoint read_point(const CsvRow& row, std::string_view column, std::string_view other_values);
 
 /// Reads the name of a station or a channel.
 std::string read_pmu_name(const CsvRow& row, std::string_view column);

@@ -1,10 +1,8 @@
 #include "devices/points/point_map.hpp"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <map>
-#include <regex>
 
 #include "common/core/error.hpp"
 #include "common/core/feeder_names.hpp"
@@ -12,32 +10,6 @@
 
 namespace zomara {
 namespace {
-
-/// Indexed by `ModbusTable`.
-constexpr std::array<std::string_view, 4> table_names = {"coil", "discrete", "holding", "input"};
-
-/// `other_values` begins the list of valid values in an error.
-ModbusPoint read_point(const CsvRow& row, std::string_view column, std::string_view other_values) {
-  static const std::regex pattern(R"((coil|discrete|holding|input):(\d{1,5})(?::(\d|1[0-5]))?)");
-  const std::string text = to_lower_case(row.get_text(column));
-  std::smatch match;
-  if (std::regex_match(text, match, pattern) && std::stoi(match[2]) <= 65535) {
-    ModbusPoint point{
-        to_id<ModbusTable>(std::ranges::find(table_names, match.str(1)) - table_names.begin()),
-        static_cast<std::uint16_t>(std::stoi(match[2]))};
-    if (!match[3].matched) {
-      return point;
-    }
-    if (point.table >= ModbusTable::holding) {
-      point.mask = 1 << std::stoi(match[3]);
-      return point;
-    }
-  }
-  row.throw_error(
-      fmt::format("{} must be {}coil:ADDRESS, discrete:ADDRESS, holding:ADDRESS[:BIT] or "
-                  "input:ADDRESS[:BIT], got \"{}\"",
-                  column, other_values, row.get_text(column)));
-}
 
 MeasurementPoints read_measurement_points(const CsvRow& row) {
   MeasurementPoints points{

@@ -1,5 +1,6 @@
 #include "devices/points/unit_points.hpp"
 
+#include <limits>
 #include <map>
 
 #include <fmt/core.h>
@@ -8,6 +9,42 @@
 
 namespace zomara {
 namespace {
+
+std::optional<ControlPoints> read_control_points(const CsvRow& row, const Unit& unit) {
+  if (unit.control == UnitControl::none) {
+    if (row.has_value("control_device")) {
+      row.throw_error(fmt::format("control_device needs armed_for for {} in units.csv", unit.name));
+    }
+    return std::nullopt;
+  }
+  const auto require_column = [&](std::string_view column) {
+    if (!row.has_value(column)) {
+      row.throw_error(fmt::format("{} is needed, because {} has armed_for = {}", column, unit.name,
+                                  unit_control_names.at(to_index(unit.control))));
+    }
+    return column;
+  };
+  ControlPoints points{.device = read_address(row, require_column("control_device"), true),
+                       .offset_register = static_cast<std::uint16_t>(
+                           row.get_integer(require_column("offset_register"), {0, 65535})),
+                       .offset_scale = row.find_number("offset_scale", {1e-6, 1e3}).value_or(0.01),
+                       .charge_scale = row.find_number("charge_scale", {1e-6, 100}).value_or(0.1)};
+  if (const double span_mw = unit.max_mw - unit.get_min_mw();
+      span_mw > points.offset_scale * std::numeric_limits<std::int16_t>::max()) {
+    row.throw_error(fmt::format("offset_scale {} is too small for {} MW in a signed register",
+                                points.offset_scale, span_mw));
+  }
+  if (unit.control == UnitControl::trip) {
+    points.trip_coil = row.get_integer(require_column("trip_coil"), {0, 65535});
+  } else if (unit.control == UnitControl::relief) {
+    points.charge_point = read_point(row, require_column("charge_point"), "");
+    if (points.charge_point->table < ModbusTable::holding || points.charge_point->mask != 0xffff) {
+      row.throw_error(fmt::format("charge_point must be a whole register, got \"{}\"",
+                                  row.get_text("charge_point")));
+    }
+  }
+  return points;
+}
 
 UnitPoints read_unit_points(const CsvRow& row, const Grid& grid) {
   const std::optional<UnitId> unit = find_by_name<UnitId>(grid.units, row.get_text("unit"));
@@ -45,6 +82,7 @@ UnitPoints read_unit_points(const CsvRow& row, const Grid& grid) {
   if (points.power_scale == 0) {
     row.throw_error("power_scale must not be 0");
   }
+  points.control = read_control_points(row, grid[*unit]);
   return points;
 }
 
@@ -60,6 +98,13 @@ std::vector<std::string> list_exclusive_resources(const UnitPoints& points) {
                                     *channel, points.station, to_string(points.stream))));
     }
   }
+  if (const auto& control = points.control) {
+    const std::string device = to_string(control->device);
+    names.push_back(fmt::format("holding:{} of {}", control->offset_register, device));
+    if (control->trip_coil) {
+      names.push_back(fmt::format("coil:{} of {}", *control->trip_coil, device));
+    }
+  }
   return names;
 }
 
@@ -69,10 +114,11 @@ std::vector<UnitPoints> parse_unit_point_map(std::string_view text, const std::s
                                              const Grid& grid) {
   std::vector<UnitPoints> rows;
   std::map<std::string, std::size_t> resource_lines;
-  for (const CsvRow& row :
-       parse_csv(text, file_name, {"unit", "stream"},
-                 {"station", "voltage_channel", "current_channel", "mw_channel", "mvar_channel",
-                  "power_scale", "status_channel", "status_inverted", "status_point"})) {
+  for (const CsvRow& row : parse_csv(
+           text, file_name, {"unit", "stream"},
+           {"station", "voltage_channel", "current_channel", "mw_channel", "mvar_channel",
+            "power_scale", "status_channel", "status_inverted", "status_point", "control_device",
+            "offset_register", "offset_scale", "charge_point", "charge_scale", "trip_coil"})) {
     claim_resources(row, list_exclusive_resources(rows.emplace_back(read_unit_points(row, grid))),
                     resource_lines);
   }

@@ -7,6 +7,17 @@ namespace zomara {
 /// The name of the units' point map in a host's grid directory. It is absent if there is none.
 inline constexpr std::string_view unit_point_map_file_name = "unit_points.csv";
 
+/// The Modbus points through which a unit with `armed_for` takes commands.
+struct ControlPoints {
+  DeviceAddress device;
+  /// A signed holding register, whose value the unit adds to its setpoint.
+  std::uint16_t offset_register = 0;
+  double offset_scale = 0;  ///< MW for each count.
+  std::optional<ModbusPoint> charge_point;
+  double charge_scale = 0;  ///< Percent of `energy_mwh` for each count.
+  std::optional<std::uint16_t> trip_coil;
+};
+
 /// Where a stream carries what one unit's meter reports. It has either two phasors or two analogs.
 struct UnitPoints {
   UnitId unit{};
@@ -21,6 +32,7 @@ struct UnitPoints {
   std::string status_channel;       ///< A digital input that is 1 while the breaker is closed.
   bool is_status_inverted = false;  ///< It is 0 instead.
   std::optional<GoosePoint> status_point;  ///< It replaces those two.
+  std::optional<ControlPoints> control;
 
   bool has_phasors() const { return !voltage_channel.empty(); }
 };

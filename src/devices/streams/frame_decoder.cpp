@@ -65,11 +65,8 @@ Measurement FrameDecoder::Binding::read_measurement(std::string_view body) const
   const double load_mw = load.kind == ChannelKind::analog
                              ? read_value_at(body, load.offset, load.is_float)
                              : compute_power_mva(volts, read_phasor(body, load)).real();
-  // An integer FREQ is the deviation from nominal in mHz.
-  const double frequency =
-      read_value_at(body, station.frequency_offset, station.has_float_frequency);
-  return {station.has_float_frequency ? frequency : station.nominal_hz + frequency * 1e-3,
-          std::abs(volts) / base_volts, load_scale * load_mw, std::arg(volts)};
+  return {read_frequency_hz(body, station), std::abs(volts) / base_volts, load_scale * load_mw,
+          std::arg(volts)};
 }
 
 DecodedFrame FrameDecoder::decode_frame(const PhasorFrame& frame) const {

@@ -69,6 +69,12 @@ double read_value_at(std::string_view body, std::size_t offset, bool is_float) {
   return read_value(reader, is_float);
 }
 
+double read_frequency_hz(std::string_view body, const StationLayout& station) {
+  // An integer FREQ is the deviation from nominal in mHz.
+  const double value = read_value_at(body, station.frequency_offset, station.has_float_frequency);
+  return station.has_float_frequency ? value : station.nominal_hz + value * 1e-3;
+}
+
 std::complex<double> read_phasor(std::string_view body, const ChannelLayout& channel) {
   FieldReader reader(body.substr(channel.offset));
   const bool is_unsigned = channel.is_polar && !channel.is_float;

@@ -42,6 +42,8 @@ bool has_configuration_flag(const PhasorFrame& frame, const StationLayout& stati
 /// Returns NaN for absent data.
 double read_value_at(std::string_view body, std::size_t offset, bool is_float);
 
+double read_frequency_hz(std::string_view body, const StationLayout& station);
+
 std::complex<double> read_phasor(std::string_view body, const ChannelLayout& channel);
 
 /// The three-phase power of a line-to-neutral voltage and a line current.

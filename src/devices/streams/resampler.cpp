@@ -52,8 +52,10 @@ StreamSample interpolate_sample(const StreamSample& before, const StreamSample& 
     const UnitSample& second = after.units[index];
     // The later status is known as soon as the sample is, and a trip must not wait for the next.
     sample.units.push_back(
-        {second.status, std::lerp(first.output_mw, second.output_mw, static_cast<float>(share)),
-         std::lerp(first.output_mvar, second.output_mvar, static_cast<float>(share))});
+        {.status = second.status,
+         .output_mw = std::lerp(first.output_mw, second.output_mw, static_cast<float>(share)),
+         .output_mvar = std::lerp(first.output_mvar, second.output_mvar, static_cast<float>(share)),
+         .frequency_hz = second.frequency_hz});
   }
   return sample;
 }

@@ -125,8 +125,10 @@ UnitSample UnitChannels::read_sample(GridTime now, const PhasorFrame& frame, Cha
     const auto word = FieldReader(frame.body.substr(input.offset)).read_integer<std::uint16_t>();
     return ((word & input.mask) != 0) != channel.points.is_status_inverted;
   });
-  return {is_closed ? UnitStatus::online : UnitStatus::offline,
-          static_cast<float>(power_mva.real()), static_cast<float>(power_mva.imag())};
+  return {.status = is_closed ? UnitStatus::online : UnitStatus::offline,
+          .output_mw = static_cast<float>(power_mva.real()),
+          .output_mvar = static_cast<float>(power_mva.imag()),
+          .frequency_hz = static_cast<float>(read_frequency_hz(frame.body, station))};
 }
 
 std::vector<UnitSample> UnitChannels::read_frame(GridTime now, const PhasorFrame& frame,

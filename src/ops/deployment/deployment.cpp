@@ -297,6 +297,13 @@ class DeploymentReader {
           parse_unit_point_map(deployment_.unit_point_map, unit_point_map_path_, *deployment_.grid);
     }
     options.unit_meters = !rows.units.empty();
+    for (const Unit& unit : deployment_.grid->units) {
+      if (unit.control != UnitControl::none &&
+          std::ranges::count(rows.units, unit.name, &UnitPoints::unit_name) == 0) {
+        throw InputError("unit {} has armed_for in units.csv, so it needs a row in unit_points",
+                         unit.name);
+      }
+    }
     for (const UnitPoints& row : rows.units) {
       add_meter(row.unit);
     }

@@ -92,7 +92,8 @@ class CandidateView {
     const bool is_awaited = compute_unshed_probability() > min_certainty &&
                             belief_.compute_quantile_mw(0.5) >
                                 (1 - 2 * size_error_share) * context_.get_standalone_mw();
-    if (is_confirmed && (is_awaited ? is_overdue() && is_lasting() : is_shed_too_small(evidence))) {
+    if (is_confirmed && (is_awaited ? is_overdue() && is_lasting() : is_shed_too_small(evidence)) &&
+        !may_batteries_cover()) {
       return LocalRule::whole;
     }
     // A further loss needs no share, and the openings of other relays can imitate one.
@@ -173,6 +174,18 @@ class CandidateView {
     const double fall_s = to_seconds((age_ - context_.schedule.jump_count) * sample_period);
     return is_past_deadline(age_) && context_.bus.find_level_hz(onset_ - 1) - level_hz_ >
                                          min_fall_share * fall_hz_per_s_ * fall_s;
+  }
+
+  /// Batteries ramp, so they leave no step like a shed's. If they can cover most of the loss, only
+  /// an imbalance that outlasts their response and a swing shows that no fleet has acted.
+  bool may_batteries_cover() const {
+    const double loss_mw = belief_.compute_mean(&LossExplanation::get_mw);
+    const double battery_mw = context_.header.battery_mw();
+    return battery_mw > (1 - Contract::prompt_share) * loss_mw && !context_.is_network_down &&
+           !is_critical() &&
+           (age_ < Contract::clear_count ||
+            context_.measure_imbalance_mw(onset_ + Contract::urgent_overdue_count, context_.now) <
+                loss_mw / 2);
   }
 
   bool is_lasting() const {

@@ -318,6 +318,11 @@ void OperatorClient::request_price(GridTime now, const std::vector<FeederId>& fe
                                 output);
 }
 
+void OperatorClient::request_reserve_credit(GridTime now, double credit, ClientOutput& output) {
+  implementation_->send_command(now, "set_reserve_credit", "/settings",
+                                {{"reserve_credit", credit}}, output);
+}
+
 void OperatorClient::request_ranking(TableVersion version) {
   implementation_->request_ranking(version);
 }

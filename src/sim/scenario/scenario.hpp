@@ -45,6 +45,7 @@ enum class EventType : std::uint8_t {
   control_fault,
   local_switching,
   set_price,
+  set_reserve_credit,
   manual_shed,
   restore,
 };

@@ -232,6 +232,8 @@ class ScenarioExecutor::Implementation {
       planner_.end_fault(event, time_s, output);
     } else if (event.type == EventType::set_price) {
       client_.request_price(now, relays, event.continuity_price, requests_);
+    } else if (event.type == EventType::set_reserve_credit) {
+      client_.request_reserve_credit(now, event.factor, requests_);
     } else if (event.type == EventType::manual_shed) {
       client_.request_manual_shed(now, event.mw, requests_);
     } else if (event.type == EventType::restore) {

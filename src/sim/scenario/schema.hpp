@@ -11,7 +11,7 @@
 namespace zomara {
 
 // Each array is indexed by its enum.
-inline constexpr std::array<std::string_view, 24> event_type_names = {"unit_trip",
+inline constexpr std::array<std::string_view, 25> event_type_names = {"unit_trip",
                                                                       "generation_loss",
                                                                       "unit_start",
                                                                       "load_ramp",
@@ -33,6 +33,7 @@ inline constexpr std::array<std::string_view, 24> event_type_names = {"unit_trip
                                                                       "control_fault",
                                                                       "local_switching",
                                                                       "set_price",
+                                                                      "set_reserve_credit",
                                                                       "manual_shed",
                                                                       "restore"};
 inline constexpr std::array<std::string_view, 3> restart_disk_names = {"keep", "old", "empty"};
@@ -193,6 +194,9 @@ void visit_event_keys(Event& event, Visitor& visitor) {
     case EventType::set_price:
       visitor.visit_relays();
       visitor.visit_number("continuity_price", event.continuity_price, NumberRange{0, 1e9});
+      break;
+    case EventType::set_reserve_credit:
+      visitor.visit_number("factor", event.factor, NumberRange{0, 1});
       break;
     case EventType::manual_shed:
       visitor.visit_number("mw", event.mw, positive_mw);

@@ -178,7 +178,8 @@ void check_amount(const RecordIndex& run, const RecordedIncident& incident,
   const double battery_mw = get_battery_relief_mw(run, incident, settled_s);
   const double shed_mw =
       incident.get_shed_mw(battery_mw == 0 ? incident.end_s : settled_s) + battery_mw;
-  if (!incident.is_interrupted && shed_mw < get_min_shed_mw(run, incident, deficit)) {
+  if (!incident.is_interrupted && shed_mw < get_min_shed_mw(run, incident, deficit) -
+                                                get_reserve_credit_mw(run.scenario, incident)) {
     report_amount("under_shed", shed_mw);
   }
 }

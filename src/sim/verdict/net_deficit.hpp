@@ -12,4 +12,8 @@ inline constexpr double max_switching_mw = 5;
 double get_switched_load_mw(const Scenario& scenario, const RecordedIncident& incident,
                             double last_loss_s, double until_s = infinite_s);
 
+/// How much `set_reserve_credit` events let the incident leave to the governors, by the dispatch at
+/// time 0. An island has no credit.
+double get_reserve_credit_mw(const Scenario& scenario, const RecordedIncident& incident);
+
 }  // namespace zomara

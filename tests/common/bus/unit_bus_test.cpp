@@ -4,6 +4,7 @@
 
 #include "common/bus/frame.hpp"
 #include "support/temporary_directory.hpp"
+#include "support/unit_sample_matcher.hpp"
 
 namespace zomara {
 namespace {
@@ -23,7 +24,7 @@ TEST(UnitFrameTest, LargestGridRoundTripsInDatagramsThatAreNoFeederFrames) {
     EXPECT_EQ(part.time, sample_time);
     for (const auto& [unit, sample] : part.entries) {
       EXPECT_EQ(to_index(unit), entry_count);
-      EXPECT_THAT(sample, testing::FieldsAre(UnitStatus::online, entry_count + 0.5F, -1));
+      EXPECT_THAT(sample, match_unit_sample(UnitStatus::online, entry_count + 0.5F, -1));
       ++entry_count;
     }
   }

@@ -29,6 +29,10 @@ struct ModbusDriverTest : testing::Test {
       return {};
     }
 
+    std::string write_register(std::uint16_t /*address*/, std::uint16_t /*value*/) override {
+      return "Illegal function";
+    }
+
     ModbusDriverTest& test;
   };
 

@@ -28,6 +28,32 @@ TEST(UnitPointMap, ReadsPhasorsAndAnalogsAndSelectsHostsMeters) {
   EXPECT_TRUE(selected.units[0].is_status_inverted);
 }
 
+TEST(UnitPointMap, ArmedUnitNeedsItsControlPoints) {
+  const auto parse_cells = [](const std::string& cells, UnitControl control) {
+    return parse_unit_point_map(
+        "unit,stream,voltage_channel,current_channel,status_channel,control_device,offset_register,"
+        "offset_scale,charge_point\nB1,tcp://192.0.2.1:4712/1,V,I,S," +
+            cells,
+        "unit_points.csv", {.units = {{.name = "B1", .max_mw = 50, .control = control}}});
+  };
+  const std::string device = "modbus://192.0.2.2:502/1";
+  const ControlPoints points =
+      parse_cells(device + ",7,,input:3", UnitControl::relief).at(0).control.value();
+  EXPECT_EQ(points.offset_register, 7);
+  EXPECT_EQ(points.charge_point, (ModbusPoint{ModbusTable::input, 3}));
+  for (const auto& [cells, control, expected] :
+       std::vector<std::tuple<std::string, UnitControl, std::string>>{
+           {",,,", UnitControl::relief, "control_device is needed"},
+           {device + ",7,,", UnitControl::relief, "charge_point is needed"},
+           {device + ",7,,coil:3", UnitControl::relief, "charge_point must be a whole register"},
+           {device + ",7,0.001,", UnitControl::runback, "offset_scale 0.001 is too small"},
+           {device + ",7,,", UnitControl::trip, "trip_coil is needed"},
+           {device + ",7,,", UnitControl::none, "control_device needs armed_for"}}) {
+    EXPECT_THAT(std::bind_front(parse_cells, cells, control),
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("line 2: " + expected)));
+  }
+}
+
 TEST(UnitPointMap, NamesLineAndCauseOfEachError) {
   for (const auto& [row, expected] : std::vector<std::pair<std::string, std::string>>{
            {"G9,tcp://192.0.2.1:4712/1,V,I2,,,,S2,", "unknown unit \"G9\""},

@@ -1,11 +1,11 @@
 #include "devices/streams/stream_session_fixture.hpp"
+#include "support/unit_sample_matcher.hpp"
 
 namespace zomara {
 namespace {
 
 using testing::ElementsAre;
 using testing::Field;
-using testing::FieldsAre;
 using testing::FloatNear;
 using testing::HasSubstr;
 using testing::IsNan;
@@ -42,10 +42,10 @@ TEST_F(UnitChannelsTest, ReadsPowerAndStatusInEveryFormat) {
   for (format = 0; format < 16; ++format) {
     start_session();
     deliver_data(make_data());
-    EXPECT_THAT(
-        output.samples.at(0).units,
-        ElementsAre(FieldsAre(UnitStatus::online, FloatNear(3, 0.01), FloatNear(5.196, 0.01)),
-                    FieldsAre(UnitStatus::offline, 1.5, 1.5)));
+    EXPECT_THAT(output.samples.at(0).units,
+                ElementsAre(match_unit_sample(UnitStatus::online, FloatNear(3, 0.01),
+                                              FloatNear(5.196, 0.01)),
+                            match_unit_sample(UnitStatus::offline, 1.5, 1.5)));
     EXPECT_FALSE(session->find_fault(now));
   }
   format = 15;
@@ -71,7 +71,8 @@ TEST_F(UnitChannelsTest, InvalidFrameHasUnknownStatusAndNanValues) {
   digital_word = 0;
   for (const int status : {0x8000, 0x4000, 0x2000, 0x1000, 0x0200, 0x01c0}) {
     read_status(status);
-    EXPECT_THAT(output.samples.back().units[0], FieldsAre(UnitStatus::unknown, IsNan(), IsNan()));
+    EXPECT_THAT(output.samples.back().units[0],
+                match_unit_sample(UnitStatus::unknown, IsNan(), IsNan()));
     EXPECT_EQ(output.samples.back().units[1].status, UnitStatus::online);
   }
   analog_kw = NAN;

@@ -7,6 +7,7 @@
 #include "sim/simulator/comparison.hpp"
 #include "sim/simulator/external_dynamics.hpp"
 #include "support/input_error.hpp"
+#include "support/unit_sample_matcher.hpp"
 
 namespace zomara {
 namespace {
@@ -104,8 +105,8 @@ TEST_F(Simulator, MetersReadOptionalTerminalPower) {
   };
   const std::string keys =
       format_key("unit_terminal_mw", 80) + format_key("unit_terminal_mvar", -20);
-  EXPECT_THAT(measure_unit(keys), testing::FieldsAre(UnitStatus::online, testing::FloatNear(80, 2),
-                                                     testing::FloatNear(-20, 0.5)));
+  EXPECT_THAT(measure_unit(keys), match_unit_sample(UnitStatus::online, testing::FloatNear(80, 2),
+                                                    testing::FloatNear(-20, 0.5)));
   EXPECT_EQ(measure_unit("").status, UnitStatus::missing);
   EXPECT_INPUT_ERROR(measure_unit(format_key("unit_terminal_mw", 80)),
                      "unit_terminal_mvar must be an array of 14");
