@@ -95,14 +95,15 @@ bool is_battery_giving_up(const RecordIndex& run, BusId bus, double time_s) {
   const UnitOutputs outputs_mw = run.scenario.plant.get_unit_outputs();
   return std::ranges::any_of(
       list_batteries(run.grid, run.islands.find_island(bus, time_s)), [&](UnitId unit) {
+        const UnitCommandRow newest = find_row(run, unit, time_s);
         const UnitCommandRow earlier = find_row(run, unit, time_s - replacement_time_s);
         const double output_mw =
             outputs_mw[to_index(unit)].value_or(0) +
             find_row(run, unit, time_s - replacement_time_s - to_seconds(exchange_duration))
                 .delivered_mw;
-        return find_row(run, unit, time_s).delivered_mw < earlier.delivered_mw &&
+        return newest.delivered_mw < earlier.delivered_mw &&
                (has_battery_fault(run, unit, time_s - replacement_time_s, time_s) ||
-                compute_sustained_mw(run.grid[unit], earlier.energy_mwh, min_relief_duration / 2) <
+                compute_sustained_mw(run.grid[unit], newest.energy_mwh, min_relief_duration / 2) <
                     output_mw);
       });
 }

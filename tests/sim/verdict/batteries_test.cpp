@@ -45,11 +45,11 @@ TEST_F(BatteryVerdict, RefusesFeederBesideBatteryThatCoversIt) {
 }
 
 TEST_F(BatteryVerdict, AllowsLateOpeningOnlyForEmptyingBattery) {
-  add_relief(67, 20);
-  add_relief(70, 10);
-  add_opening(2, 70.1);
+  add_relief(57, 20);
+  add_relief(60, 10);
+  add_opening(2, 60.1);
   EXPECT_EQ(list_violation_kinds(), Kinds{false_opening_kind});
-  record.unit_commands[1].energy_mwh = 0.3;
+  record.unit_commands.back().energy_mwh = 0.3;
   EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
