@@ -69,7 +69,8 @@ bool is_voltage_collapsing(const DeficitEstimator& estimator, const ShedSchedule
   // The exciters' own oscillation has deep troughs too, but each is shallower than the last. One
   // that grows takes longer to become critical, and no shed damps it.
   for (SampleIndex index = first; index <= now - fall_window_count / 2; ++index) {
-    if (means.get_point(index).voltage_pu < voltage_pu + min_decline_pu) {
+    const double earlier_pu = means.get_point(index).voltage_pu;
+    if (earlier_pu < voltage_pu + min_decline_pu || earlier_pu > 2 - critical_voltage_pu) {
       return false;
     }
   }
@@ -129,7 +130,10 @@ class NeedMeasurement {
       return 0;
     }
     const double dip_pu = 1 - trace_.get_means().get_point(now_).voltage_pu;
-    return dip_pu * estimator_.get_header().load_mw() - sum_unseen_mw(urgent_window_count);
+    const double mw = dip_pu * estimator_.get_header().load_mw();
+    // The voltage has not answered the newest openings, which may be enough.
+    const double unseen_mw = sum_unseen_mw(urgent_window_count);
+    return unseen_mw > mw / 2 ? 0 : mw - unseen_mw;
   }
 
   /// What returns frequency to the steady band in time, and keeps the governors' swing in it.
@@ -144,7 +148,10 @@ class NeedMeasurement {
     const bool is_low = is_frequency_low(trace_, schedule_) &&
                         -trace_.get_sustained_deviation_hz() >
                             schedule_.low_fall_hz + std::min(spread_hz, schedule_.surplus_hz / 5);
-    const double lasting_mw = is_low && settled_count_ > governor_swing_count
+    // A fall from above the band is a swing between machines, which no shed answers.
+    const bool is_swing =
+        estimator_.measure_deviation_hz(now_ - swing_window_count) > schedule_.surplus_hz;
+    const double lasting_mw = is_low && !is_swing && settled_count_ > governor_swing_count
                                   ? bound_imbalance_mw(swing_window_count)
                                   : 0;
     const bool is_lasting = lasting_mw > estimator_.get_resolution_mw();
@@ -159,6 +166,13 @@ class NeedMeasurement {
         .deadline = is_lasting ? std::min(end_index, now_ + governor_swing_count / 2) : end_index,
         .max_mw = std::max(onset ? compute_spare_mw() : 0, is_lasting ? lasting_mw : 0),
         .margin_hz = spread_hz / 2};
+    // The error of a forecast grows with the rise that it predicts. That of a lasting imbalance
+    // also lacks what a ramp will add, so it aims for the middle of the band's lower half.
+    goal.margin_hz +=
+        is_lasting
+            ? schedule_.low_fall_hz / 2
+            : 2 * inertia_relative_sigma *
+                  std::max(0.0, -trace_.get_sustained_deviation_hz() - schedule_.low_fall_hz);
     if (now_ > goal.deadline - schedule_.get_settling_count()) {
       return 0;
     }

@@ -73,6 +73,24 @@ bool is_in_significant_series(const DeficitEstimator& estimator, std::size_t ste
   return end - first >= min_series_count && sum.mean_mw > significant_sigmas * sum.sigma_mw;
 }
 
+/// The steps of `incident` and the one at `step_index` have a better known sum than sizes.
+/// Returns the share of an error of that step that the others have, with the opposite sign.
+double compute_size_share(const DeficitEstimator& estimator, const IncidentDeficit& incident,
+                          std::size_t step_index) {
+  const std::deque<PowerStep>& steps = estimator.get_steps();
+  const std::size_t first =
+      std::ranges::lower_bound(steps, incident.first_index, {}, &PowerStep::first_index) -
+      steps.begin();
+  const auto get_variance = [&](std::size_t begin, std::size_t end) {
+    return std::pow(estimator.sum_steps(begin, end).sigma_mw, 2);
+  };
+  const double variance = get_variance(step_index, step_index + 1) + 1e-9;
+  return std::clamp(
+      (get_variance(first, step_index) + variance - get_variance(first, step_index + 1)) /
+          (2 * variance),
+      0.0, 1.0);
+}
+
 }  // namespace
 
 bool is_frequency_urgent(const FleetTrace& trace, const ShedSchedule& schedule,
@@ -147,8 +165,7 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
     // Unread openings cause no deficit. What is not a further loss is a change of the line losses.
     if (mw < significant_sigmas * step.size.sigma_mw +
                  max_line_loss_share * tally.incident.released_mw) {
-      tally.minor_mw += mw;
-      return;
+      return add_minor_step(estimator, step_index, mw, tally);
     }
   }
   // Generation that returns cancels its loss.
@@ -180,8 +197,17 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   if (mw > 0 && (is_significant || release_indexes_.contains(step.first_index))) {
     tally.held.push_back({&step, mw});
   } else {
-    tally.minor_mw += mw;
+    add_minor_step(estimator, step_index, mw, tally);
   }
+}
+
+/// The step is taken as an error of the balance, of which the released steps have their share.
+void IncidentAccount::add_minor_step(const DeficitEstimator& estimator, std::size_t step_index,
+                                     double mw, Tally& tally) {
+  const double share =
+      tally.step_variance > 0 ? compute_size_share(estimator, tally.incident, step_index) : 0;
+  tally.incident.released_mw += share * mw;
+  tally.minor_mw += (1 - share) * mw;
 }
 
 void IncidentAccount::update_unreleased_loss(const DeficitEstimator& estimator,
@@ -194,7 +220,8 @@ void IncidentAccount::update_unreleased_loss(const DeficitEstimator& estimator,
   for (const Entry& entry : tally.held) {
     const PowerStep& step = *entry.step;
     if (entry.mw > std::max(unreleased_.mw, 2 * estimator.get_resolution_mw()) &&
-        entry.mw < step.supply_mw && now - step.first_index > ShedSchedule::max_fault_count &&
+        entry.mw < step.supply_mw && is_step_sized(entry) &&
+        now - step.first_index > ShedSchedule::max_fault_count &&
         now - step.first_index < ShedSchedule::lasting_loss_count &&
         is_frequency_low(estimator.get_trace(), schedule_)) {
       unreleased_ = {step.first_index, entry.mw};

@@ -66,6 +66,8 @@ class IncidentAccount {
 
   static void add_loss(SampleIndex before_index, SampleIndex index, double mw, Tally& tally);
   void add_step(const DeficitEstimator& estimator, std::size_t step_index, Tally& tally) const;
+  static void add_minor_step(const DeficitEstimator& estimator, std::size_t step_index, double mw,
+                             Tally& tally);
   void move_released_entries(SampleIndex index, Tally& tally) const;
   void update_unreleased_loss(const DeficitEstimator& estimator, const Tally& tally);
   static void add_reread(const Reread& reread, Tally& tally);

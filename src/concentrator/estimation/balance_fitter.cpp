@@ -43,9 +43,6 @@ constexpr double remainder_sigmas = 4;
 /// The logarithm of the odds against a second event at the time of a trip.
 constexpr double remainder_log_odds = 3;
 
-/// Line losses are computed again once a source's size has changed by this share.
-constexpr double source_change_share = 0.1;
-
 /// The steps of a ramp are at most this far apart, and this large.
 constexpr int max_ramp_interval_count = count_samples(2s);
 constexpr double max_ramp_step_mw = 2 * ShedSchedule::min_loss_mw;
@@ -130,6 +127,7 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
   const BalanceSample& earlier = *std::ranges::lower_bound(
       context.history, sample.index - jump_count, {}, &BalanceSample::index);
   const double load_change_mw = std::abs((sample.loads_mw - earlier.loads_mw).sum()) / 3;
+  double swing_variance = 0;
   double swing_mw = 0;
   double modelled_mw = 0;
   double upset_mw = 0;
@@ -155,8 +153,8 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
       upset_mw += values.upset_mw;
       const Unit& data = context.grid.units[unit];
       const bool is_interpolated = sample.is_missing[to_index(data.bus)];
-      model_variance +=
-          std::pow(model_noise_share * data.rating_mva, 2) +
+      model_variance += std::pow(model_noise_share * data.rating_mva, 2);
+      swing_variance +=
           std::pow((is_interpolated ? interpolated_swing_error_share : modelled_swing_error_share) *
                        unit_swing_mw,
                    2);
@@ -195,8 +193,9 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
   const double load_mw = sample.loads_mw.sum();
   equation.noise_mw = std::sqrt(noise_variance + upset_mw * upset_mw +
                                 std::pow(model_noise_share * modelled_mw / 10, 2));
-  equation.model_error_mw = std::sqrt(model_variance + upset_mw * upset_mw / 2 +
-                                      std::pow(metered_swing_error_share * swing_mw, 2));
+  equation.model_error_mw =
+      std::sqrt(model_variance + std::pow(metered_swing_error_share * swing_mw, 2));
+  equation.swing_error_mw = std::sqrt(swing_variance + upset_mw * upset_mw / 2);
   equation.drift_mw = std::hypot(ambient_drift_share * load_mw, modelled_drift_share * modelled_mw);
   return equation;
 }
@@ -256,7 +255,7 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
     const bool starts_ramp = step_index + 1 < steps.size() && is_ramp(step, steps[step_index + 1]);
     const SampleIndex ramp_end = starts_ramp ? steps[step_index + 1].before_index : 0;
     for (SampleIndex index = std::max(step.last_index + 1, first); index <= ramp_end; ++index) {
-      equations[index - first].drift_mw +=
+      equations[index - first].unread_drift_mw +=
           ShedSchedule::min_loss_mw / 2 / std::sqrt(ramp_end - step.last_index);
     }
     const bool is_gradual = starts_ramp || step.kind == PowerStep::Kind::unread;

@@ -18,6 +18,9 @@ struct UnreadLoad {
 /// The prior of a step's size. No step is larger than the grid.
 inline constexpr double unbounded_jump_mw = 1e3;
 
+/// Line losses are computed again once a source's size has changed by this share.
+inline constexpr double source_change_share = 0.1;
+
 /// Fits the sizes of steps to the recorded balance: units, less feeders, less line losses.
 class BalanceFitter {
  public:

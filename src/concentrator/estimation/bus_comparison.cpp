@@ -67,11 +67,13 @@ void BusComparison::remove_outliers(BusFrame& frame, bool is_swinging) {
     return;
   }
   const auto median_hz = select_median<float>(valid_hz);
-  // A weak grid swings for longer than an incident, and one sensor cannot imitate that.
+  // A weak grid swings for longer than an incident, and one sensor cannot imitate that. A swing
+  // with no event grows slowly, so it spreads many buses before it takes one far.
   is_swinging |= frame.index - swing_index_ < max_swing_count;
-  if (is_swinging && std::ranges::count_if(valid_hz, [median_hz](float deviation_hz) {
-                       return std::abs(deviation_hz - median_hz) > tolerance_hz;
-                     }) > max_faulty_share * static_cast<double>(valid_hz.size()) + 1) {
+  if (std::ranges::count_if(valid_hz, [&](float deviation_hz) {
+        const double error_hz = std::abs(deviation_hz - median_hz);
+        return error_hz > tolerance_hz && (is_swinging || error_hz < schedule_.surplus_hz);
+      }) > max_faulty_share * static_cast<double>(valid_hz.size()) + 1) {
     swing_index_ = frame.index;
   }
   const std::optional<std::size_t> offset_bus =

@@ -12,42 +12,93 @@ constexpr double min_confirmed_share = 0.45;
 constexpr double min_fall_sigmas = 5;
 constexpr double min_fall_share = 0.04;
 
+/// The flows must differ from those of a running unit by this many of their standard errors.
+constexpr double min_flow_sigmas = 2.5;
+
 }  // namespace
+
+bool DeficitEstimator::are_flows_hidden(const TripClaim& claim) const {
+  return is_in_fault() || follows_split(claim.index, schedule_.jump_count);
+}
 
 /// The second signal is the flow out of the unit's bus, by the relays' angles. Where a fault or a
 /// split hides that, it is the fall of frequency, or the balance after the clearing.
-bool DeficitEstimator::is_claim_confirmed(const TripClaim& claim) const {
+DeficitEstimator::ClaimResult DeficitEstimator::test_claim(const TripClaim& claim) const {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex newest = history.back().index;
+  const SampleIndex age = newest - claim.index;
   const auto after = std::ranges::lower_bound(history, claim.index - 1, {}, &BalanceSample::index);
   const BalanceSample& before = *(after - (after == history.begin() ? 0 : 1));
   const double output_mw = before.units[claim.unit].get_mechanical_mw();
-  if (std::abs(output_mw) < get_resolution_mw() / 2) {
-    return true;
+  const PowerEstimate loss = measure_claimed_loss(claim, output_mw);
+  if (recorder_.get_units().is_metered(history.back(), claim.unit)) {
+    if (std::abs(output_mw) < get_resolution_mw() / 2) {
+      return ClaimResult::confirmed;
+    }
+    if (const ClaimResult result = test_claimed_flow(claim, before); result != ClaimResult::open) {
+      return result;
+    }
+    // A step that has not been classified yet may be a fault.
+    const bool is_classified = steps_.empty() || steps_.back().last_index + 1 < newest;
+    const double fall_mw =
+        swing_model_->get_inertia(newest) *
+        get_trace().get_means().find_fall_hz_per_s(claim.index + 2, newest).value_or(0);
+    if (are_flows_hidden(claim)
+            ? age >= schedule_.confirmation_count && fall_mw > min_confirmed_share * output_mw
+            : age >= schedule_.jump_count && is_classified &&
+                  (loss.mean_mw - 2 * loss.sigma_mw) / output_mw > min_confirmed_share) {
+      return ClaimResult::confirmed;
+    }
   }
+  const bool is_refuted =
+      age > ShedSchedule::lasting_loss_count ||
+      (age >= schedule_.jump_count &&
+       (loss.mean_mw + 2 * loss.sigma_mw) / output_mw < 1 - min_confirmed_share);
+  return is_refuted ? ClaimResult::refuted : ClaimResult::open;
+}
+
+/// After a trip, the unit's zone draws nothing that its meter does not explain. After a false fall,
+/// it seems to supply that fall.
+DeficitEstimator::ClaimResult DeficitEstimator::test_claimed_flow(
+    const TripClaim& claim, const BalanceSample& before) const {
+  const BalanceSample& newest = recorder_.get_history().back();
   const BusId bus = grid_->units[claim.unit].bus;
-  const double fall_mw =
-      std::abs(before.units[claim.unit].meter.mw - history.back().units[claim.unit].meter.mw);
+  const auto read_residuals = [&](SampleIndex before_index) {
+    return compute_residuals(recorder_.get_context(), before_index, newest.index, newest.index);
+  };
+  const MeterSample& earlier = before.units[claim.unit].meter;
+  const MeterSample& meter = newest.units[claim.unit].meter;
+  const std::complex<double> fall_mva(earlier.mw - meter.mw, earlier.mvar - meter.mvar);
+  const double output_mw = std::abs(before.units[claim.unit].get_mechanical_mw());
   const double min_fall_mw =
       std::clamp(min_fall_sigmas * get_trace().estimate_export_noise_mw(to_index(bus)),
-                 min_fall_share * std::abs(output_mw), std::abs(output_mw) / 2);
-  if (const auto residuals =
-          compute_residuals(recorder_.get_context(), before.index, newest, newest);
-      residuals && fall_mw > min_fall_mw &&
-      std::abs(residuals->get_drawn_mva(bus)) < (1 - min_confirmed_share) * fall_mw) {
-    return true;
+                 min_fall_share * output_mw, output_mw / 2);
+  const double fall_mw = std::abs(fall_mva.real());
+  const std::optional<BusResiduals> residuals = read_residuals(before.index);
+  if (!(fall_mw > min_fall_mw) || !residuals) {
+    return ClaimResult::open;
   }
-  if (newest - claim.index < schedule_.jump_count) {
-    return false;
+  const std::complex<double> drawn_mva = residuals->get_drawn_mva(bus);
+  // A fault nearby moves the flows so far that their errors can hide the whole output.
+  const double error_mw = estimate_flow_errors_mw(
+      recorder_.get_context(), get_trace(), *residuals, before.index,
+      newest.index)[static_cast<Eigen::Index>(residuals->zones[to_index(bus)])];
+  if (std::abs(drawn_mva) < (1 - min_confirmed_share) * fall_mw &&
+      std::abs(drawn_mva.real() + fall_mva.real()) > min_flow_sigmas * error_mw) {
+    return ClaimResult::confirmed;
   }
-  if (is_in_fault() || follows_split(claim.index, schedule_.jump_count)) {
-    const double fall_hz_per_s =
-        get_trace().get_means().find_fall_hz_per_s(claim.index + 2, newest).value_or(0);
-    return newest - claim.index >= schedule_.confirmation_count &&
-           swing_model_->get_inertia(newest) * fall_hz_per_s > min_confirmed_share * output_mw;
-  }
-  const PowerEstimate loss = measure_claimed_loss(claim, output_mw);
-  return (loss.mean_mw - 2 * loss.sigma_mw) / output_mw > min_confirmed_share;
+  // A recent step may have been a fault, whose clearing at the trip supplies what it drew.
+  const auto step = std::ranges::lower_bound(steps_, before.index - ShedSchedule::max_fault_count,
+                                             {}, &PowerStep::last_index);
+  const double trip_misfit_mva =
+      std::abs(read_residuals(
+                   std::min(step == steps_.end() ? before.index : step->before_index, before.index))
+                   .value_or(*residuals)
+                   .get_drawn_mva(bus));
+  const bool is_refuted =
+      !are_flows_hidden(claim) && newest.index - claim.index >= schedule_.jump_count - 1 &&
+      std::abs(drawn_mva + fall_mva) < std::min(trip_misfit_mva, min_confirmed_share * fall_mw);
+  return is_refuted ? ClaimResult::refuted : ClaimResult::open;
 }
 
 PowerEstimate DeficitEstimator::sum_recent_steps(SampleIndex index) const {
@@ -105,21 +156,14 @@ void DeficitEstimator::check_claims() {
         !units.is_online(claim.unit, sample.index)) {
       return true;
     }
-    if (units.is_metered(sample, claim.unit) && is_claim_confirmed(claim)) {
+    const ClaimResult result = test_claim(claim);
+    if (result == ClaimResult::confirmed) {
       add_trip(states_, claim.unit, claim.index, claim.index - 2, false);
-      return true;
-    }
-    const double output_mw = sample.units[claim.unit].get_mechanical_mw();
-    const PowerEstimate loss = measure_claimed_loss(claim, output_mw);
-    const bool is_refuted =
-        sample.index - claim.index > ShedSchedule::lasting_loss_count ||
-        (sample.index - claim.index >= schedule_.jump_count &&
-         (loss.mean_mw + 2 * loss.sigma_mw) / output_mw < 1 - min_confirmed_share);
-    if (is_refuted) {
+    } else if (result == ClaimResult::refuted) {
       recorder_.reject_meter(claim.unit, claim.index - 1);
       fit_steps();
     }
-    return is_refuted;
+    return result != ClaimResult::open;
   });
 }
 

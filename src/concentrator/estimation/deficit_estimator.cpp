@@ -17,6 +17,9 @@ constexpr double min_unread_drift_share = 0.02;
 /// Voltage relief and governors hide at most the rest of the fall that a loss causes.
 constexpr double min_fall_share = 0.25;
 
+/// The errors of inertia and of a size, and swings, add less than this to it.
+constexpr double max_fall_share = 2;
+
 /// Governors then take over, but until then the fall outgrows the wander of frequency.
 constexpr double max_fall_time_s = 1.5;
 
@@ -25,6 +28,9 @@ constexpr int refutation_count = count_samples(2500ms);
 
 /// The median slope of this many samples outlasts a jump of phase.
 constexpr int fall_count = count_samples(240ms);
+
+/// Each fit leaves under a third of the error of the one before, as `min_delivered_share` implies.
+constexpr int max_fit_count = 3;
 
 /// The unmetered generation is at most this many standard deviations above its estimate.
 constexpr double supply_sigmas = 3;
@@ -80,14 +86,31 @@ double DeficitEstimator::get_resolution_mw() const {
   return std::min(ShedSchedule::min_loss_mw, swing_model_->get_largest_rating_mw() / 20);
 }
 
+/// The line losses of a fit follow from the sizes of the one before, so it is repeated until those
+/// agree.
 void DeficitEstimator::fit_steps() {
+  for (int count = 1; !update_sizes() && count < max_fit_count; ++count) {
+  }
+}
+
+/// Returns whether each step with a bus has kept its size.
+bool DeficitEstimator::update_sizes() {
   result_ = fitter_.fit_steps(recorder_.get_context(), steps_);
+  bool has_converged = true;
   for (std::size_t index = result_.first_step; index < steps_.size(); ++index) {
     PowerStep& step = steps_[index];
     const auto jump = static_cast<Eigen::Index>(index - result_.first_step);
     if (!step.is_final) {
+      const double previous_mw = step.size.mean_mw;
       step.size = result_.fit.sum_jumps(jump, jump + 1);
+      has_converged &= !step.likely_bus || step.has_trip ||
+                       std::abs(step.size.mean_mw - previous_mw) <
+                           std::max(get_resolution_mw(), source_change_share * previous_mw);
       correct_outputs(step, result_.prior_sigmas_mw[jump]);
+    }
+    // With a bus, the level includes the line losses of the step's own source. A bound from that
+    // level would grow with the size that it is to bound.
+    if (!step.is_final && !step.likely_bus) {
       const PowerEstimate& level = result_.fit.earlier_levels[jump];
       step.supply_mw = supply_sigmas * level.sigma_mw -
                        level.mean_mw / (level.mean_mw < 0 ? min_delivered_share : 1);
@@ -96,6 +119,7 @@ void DeficitEstimator::fit_steps() {
       }
     }
   }
+  return has_converged;
 }
 
 PowerEstimate DeficitEstimator::sum_steps(std::size_t first, std::size_t end) const {
@@ -142,32 +166,35 @@ double DeficitEstimator::measure_imbalance_mw(int count) const {
          response.governor_mw + response.relief_mw;
 }
 
-/// A fault accelerates the machines, so a fall counts only from nominal frequency or below.
+double DeficitEstimator::measure_deviation_hz(SampleIndex last) const {
+  return get_trace().get_means().find_median(&TracePoint::deviation_hz, last - 4, last).value_or(0);
+}
+
+/// A fault accelerates the machines, so a fall counts only from nominal frequency or below. A
+/// resistive one slows them more than the loss would, and a fall then counts from its clearing.
 bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw) const {
   const SampleIndex now = get_newest_index();
+  const double inertia = swing_model_->get_inertia(now);
+  for (const PowerStep& step : steps_) {
+    const SampleIndex end = std::min(step.last_index + schedule_.jump_count, now);
+    if (step.kind == Kind::cleared && step.last_index > before_index &&
+        inertia * (measure_deviation_hz(step.before_index) - measure_deviation_hz(end)) >
+            max_fall_share * mw * to_seconds((end - step.before_index) * sample_period)) {
+      before_index = end;
+    }
+  }
   const double elapsed_s =
       std::min(to_seconds((now - before_index - 2) * sample_period), max_fall_time_s);
-  const double earlier_hz =
-      get_trace()
-          .get_means()
-          .find_median(&TracePoint::deviation_hz, before_index - 4, before_index)
-          .value_or(0);
-  return (std::min(earlier_hz, schedule_.surplus_hz / 2) -
-          get_trace().get_sustained_deviation_hz()) *
-             swing_model_->get_inertia(now) >
-         min_fall_share * mw * elapsed_s;
+  return elapsed_s > 0 && (std::min(measure_deviation_hz(before_index), schedule_.surplus_hz / 2) -
+                           get_trace().get_sustained_deviation_hz()) *
+                                  inertia >
+                              min_fall_share * mw * elapsed_s;
 }
 
 /// Phasors that recover slowly from a fault leave a step that fades with no further jump. It would
 /// stay in the account until frequency fell for another reason.
 void DeficitEstimator::refute_steps() {
   const SampleIndex now = get_newest_index();
-  const auto get_deviation_hz = [this](SampleIndex last) {
-    return get_trace()
-        .get_means()
-        .find_median(&TracePoint::deviation_hz, last - 4, last)
-        .value_or(0);
-  };
   for (PowerStep& step : steps_) {
     if (step.kind != Kind::cleared || step.has_trip || step.is_final ||
         now - step.last_index < refutation_count) {
@@ -176,7 +203,7 @@ void DeficitEstimator::refute_steps() {
     double lowest_hz = std::numeric_limits<double>::max();
     for (SampleIndex index = step.last_index + refutation_count; index > step.last_index + 4;
          index -= 5) {
-      lowest_hz = std::min(lowest_hz, get_deviation_hz(index));
+      lowest_hz = std::min(lowest_hz, measure_deviation_hz(index));
     }
     // Generation that has returned has stopped the fall.
     const bool has_later_step = std::ranges::any_of(steps_, [&](const PowerStep& later) {
@@ -186,7 +213,7 @@ void DeficitEstimator::refute_steps() {
     });
     step.is_refuted =
         step.size.mean_mw > 0 && !has_later_step &&
-        (get_deviation_hz(step.before_index) - lowest_hz) * swing_model_->get_inertia(now) <
+        (measure_deviation_hz(step.before_index) - lowest_hz) * swing_model_->get_inertia(now) <
             min_fall_share * max_fall_time_s * step.size.mean_mw;
   }
 }

@@ -50,6 +50,9 @@ class DeficitEstimator {
   /// over the newest `count` samples.
   double measure_imbalance_mw(int count) const;
 
+  /// The median of the five samples until `last`, which outlasts a jump of phase.
+  double measure_deviation_hz(SampleIndex last) const;
+
   /// Whether frequency has fallen as a loss of `mw` after sample `before_index` makes it.
   bool has_frequency_fallen(SampleIndex before_index, double mw) const;
 
@@ -95,6 +98,8 @@ class DeficitEstimator {
     SampleIndex index = 0;
   };
 
+  enum class ClaimResult : std::uint8_t { open, confirmed, refuted };
+
   /// How the grid covers an imbalance.
   struct Response {
     double inertial_mw = 0;
@@ -107,6 +112,7 @@ class DeficitEstimator {
   bool follows_split(SampleIndex index, int count) const;
   void update_models();
   void fit_steps();
+  bool update_sizes();
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);
   std::optional<SampleIndex> detect_step() const;
   void classify_step(PowerStep& step);
@@ -139,7 +145,9 @@ class DeficitEstimator {
   SampleIndex find_trip_index(std::uint32_t unit) const;
   void check_claims();
   PowerEstimate measure_claimed_loss(const TripClaim& claim, double output_mw) const;
-  bool is_claim_confirmed(const TripClaim& claim) const;
+  bool are_flows_hidden(const TripClaim& claim) const;
+  ClaimResult test_claim(const TripClaim& claim) const;
+  ClaimResult test_claimed_flow(const TripClaim& claim, const BalanceSample& before) const;
 
   bool extend_trip_step(SampleIndex onset);
   void find_candidates(PowerStep& step, const BusResiduals& residuals);

@@ -171,9 +171,13 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
       find_lowest_voltage_pu(recorder_.get_history(),
                              {.first_index = step.first_index, .last_index = step.last_index}) <
           max_bolted_voltage_pu;
+  // A line that is open after a fault has probably cleared it, whatever it carried before.
+  const Eigen::VectorXd line_flows_mw =
+      step.kind == Kind::cleared ? residuals.drawn_mva.real() : flows_mw;
   step.has_switched_line =
-      may_hide_line || (-flows_mw.minCoeff() > std::max(moved_mw, max_other_flow_share * flow_mw) &&
-                        flow_mw > max_flow_share * moved_mw);
+      may_hide_line || (-line_flows_mw.minCoeff() >
+                            std::max(moved_mw, max_other_flow_share * line_flows_mw.maxCoeff()) &&
+                        line_flows_mw.maxCoeff() > max_flow_share * moved_mw);
   flows_mw[bus] = 0;
   const bool is_located =
       flow_mw > min_flow_share * size_mw &&
@@ -225,8 +229,8 @@ double DeficitEstimator::measure_abruptness_mw(SampleIndex index) const {
   return std::abs(sum_mw);
 }
 
-/// A fault or a gap can leave the balance too uncertain to show a step, but a model with a wrong
-/// state still answers a jump of phase.
+/// A fault, a gap or an oscillation can leave the balance too uncertain to show a step, but a model
+/// with a wrong state still answers a jump of phase.
 bool DeficitEstimator::has_hidden_jump() const {
   const BalanceHistory& history = recorder_.get_history();
   const BalanceSample& newest = history.back();
@@ -238,7 +242,7 @@ bool DeficitEstimator::has_hidden_jump() const {
   }
   const BalanceSample& earlier = *std::ranges::lower_bound(
       history, newest.index - 2 * schedule_.jump_count, {}, &BalanceSample::index);
-  return upset_mw > get_resolution_mw() / 2 && !may_open_unread_ &&
+  return (upset_mw > get_resolution_mw() / 2 || has_oscillation()) && !may_open_unread_ &&
          earlier.tabled_mw - newest.tabled_mw < get_resolution_mw() / 2 &&
          earlier.is_missing == newest.is_missing &&
          measure_abruptness_mw(newest.index) >

@@ -9,6 +9,9 @@ namespace {
 constexpr double output_error_share = 0.006;
 constexpr double swing_error_share = 0.05;
 
+/// A meter that is further from its model than this shows a ramp.
+constexpr double max_lag_sigmas = 3;
+
 /// The error of a governor's modelled response.
 constexpr double governor_error_share = 0.2;
 
@@ -21,8 +24,16 @@ PowerEstimate DeficitEstimator::predict_output(const UnitStates& states, std::ui
   const PowerEstimate modelled{values.get_mechanical_mw(),
                                std::hypot(output_error_share * values.get_mechanical_mw(),
                                           swing_error_share * values.swing_mw)};
-  if (recorder_.get_units().is_metered(sample, unit) || unit >= states.get_states().size() ||
-      !states.get_states()[unit].is_online) {
+  if (recorder_.get_units().is_metered(sample, unit)) {
+    // The model lags a ramp. What no swing or sag explains of the meter's reading is that lag.
+    const auto bus = static_cast<Eigen::Index>(to_index(grid_->units[unit].bus));
+    const double lag_mw = values.meter.mw - values.get_model_mw();
+    const double error_mw = max_lag_sigmas * modelled.sigma_mw + values.swing_mw + values.upset_mw +
+                            2 * std::abs((1 - sample.voltages_pu[bus]) * modelled.mean_mw);
+    return {modelled.mean_mw + lag_mw * std::max(0.0, 1 - std::pow(error_mw / lag_mw, 2)),
+            modelled.sigma_mw};
+  }
+  if (unit >= states.get_states().size() || !states.get_states()[unit].is_online) {
     return modelled;
   }
   const double scanned_mw = states.get_states()[unit].output_mw;

@@ -31,7 +31,8 @@ double find_peak_rad(std::span<const BalanceEquation> equations) {
     if (std::ranges::all_of(span, &BalanceEquation::is_valid)) {
       changes[index] =
           (span.back().surplus_mw - span.front().surplus_mw) /
-          (std::pow(span.back().noise_mw, 2) + std::pow(span.back().model_error_mw, 2));
+          (std::pow(span.back().noise_mw, 2) + std::pow(span.back().model_error_mw, 2) +
+           std::pow(span.back().swing_error_mw, 2));
     }
   }
   std::pair best(0.0, 2 * std::numbers::pi / max_period_count);

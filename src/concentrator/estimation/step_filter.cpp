@@ -1,12 +1,15 @@
 #include "concentrator/estimation/step_filter.hpp"
 
 #include <Eigen/Geometry>
+#include <numbers>
 
 namespace zomara {
 namespace {
 
 constexpr Eigen::Index error_state = BalanceEquation::term_count;
-constexpr Eigen::Index level_state = error_state + 1;
+/// The swing of the models against their machines: its power, and its energy.
+constexpr Eigen::Index swing_state = error_state + 1;
+constexpr Eigen::Index level_state = swing_state + 2;
 
 /// The phasor of an oscillation, and its rate.
 constexpr Eigen::Index oscillation_state = level_state + 1;
@@ -14,6 +17,13 @@ constexpr Eigen::Index oscillation_state_count = 4;
 
 /// A model error fades in about half of a machine's swing.
 constexpr double error_retention = 1 - 1.0 / count_samples(300ms);
+
+// Machines swing against their buses at 0.8 to 2 Hz. A damping ratio this large spans that band.
+constexpr double swing_rad = 2 * std::numbers::pi * 1.3 * to_seconds(sample_period);
+constexpr double swing_damping_ratio = 0.3;
+
+/// This share of a model's error is not the swing of its rotor, and need not average to 0.
+constexpr double lasting_share = 0.3;
 
 /// An oscillation takes at least this long to reach its amplitude.
 constexpr double min_growth_count = count_samples(1s);
@@ -39,6 +49,14 @@ LevelFit run_filter(std::span<const BalanceEquation> equations, std::span<const 
         Eigen::Array4d(oscillation.amplitude_mw, oscillation.amplitude_mw, rate_mw, rate_mw)
             .square();
   }
+
+  const Eigen::Matrix2d half_rotation = Eigen::Rotation2Dd(swing_rad / 2).matrix();
+  const Eigen::Matrix2d swing_transition =
+      half_rotation *
+      Eigen::Vector2d(std::exp(-2 * swing_damping_ratio * swing_rad), 1).asDiagonal() *
+      half_rotation;
+  const Eigen::Matrix2d swing_noise =
+      Eigen::Matrix2d::Identity() - swing_transition * swing_transition.transpose();
 
   LevelFit fit{.innovations = std::vector<double>(equations.size())};
   Eigen::Matrix<double, measured_state_count, 1> loadings;
@@ -70,6 +88,14 @@ LevelFit run_filter(std::span<const BalanceEquation> equations, std::span<const 
     covariance.row(error_state) *= error_retention;
     covariance.col(error_state) *= error_retention;
     covariance(error_state, error_state) += 1 - std::pow(error_retention, 2);
+    means.segment<2>(swing_state).applyOnTheLeft(swing_transition);
+    for (Eigen::Index state = 0; state < count; ++state) {
+      covariance.block<2, 1>(swing_state, state).applyOnTheLeft(swing_transition);
+    }
+    for (Eigen::Index state = 0; state < count; ++state) {
+      covariance.block<1, 2>(state, swing_state).applyOnTheRight(swing_transition.transpose());
+    }
+    covariance.block<2, 2>(swing_state, swing_state) += swing_noise;
     if constexpr (has_oscillation) {
       means.segment<oscillation_state_count>(oscillation_state).applyOnTheLeft(transition);
       for (Eigen::Index state = 0; state < count; ++state) {
@@ -87,7 +113,9 @@ LevelFit run_filter(std::span<const BalanceEquation> equations, std::span<const 
     if (!equation.is_valid) {
       continue;
     }
-    loadings.template head<oscillation_state>() << equation.terms_mw, equation.model_error_mw, 1;
+    loadings.template head<oscillation_state>() << equation.terms_mw,
+        std::hypot(equation.model_error_mw, lasting_share * equation.swing_error_mw),
+        equation.swing_error_mw, 0, 1;
     auto gain = gains.head(count);
     gain.noalias() = covariance.topLeftCorner(count, measured_state_count).lazyProduct(loadings);
     const double sigma_mw = std::sqrt(loadings.dot(gains.head<measured_state_count>()) +

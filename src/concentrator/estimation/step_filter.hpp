@@ -9,7 +9,7 @@
 namespace zomara {
 
 /// The power balance of one sample, in MW:
-///   surplus = level + sum of (coefficient * term) + model error + oscillation + noise.
+///   surplus = level + sum of (coefficient * term) + model errors + oscillation + noise.
 /// The level is what no unit and no feeder explains. It rises when an unmetered source is lost.
 struct BalanceEquation {
   /// The first terms are the errors of modelled machines. Each coefficient is standard normal.
@@ -20,6 +20,7 @@ struct BalanceEquation {
   Eigen::Matrix<double, term_count, 1> terms_mw = decltype(terms_mw)::Zero();
   double noise_mw = 0;         ///< The standard deviation of an error of this sample alone.
   double model_error_mw = 0;   ///< That of an error that lasts for part of a swing.
+  double swing_error_mw = 0;   ///< That of the modelled rotors' power, whose energy is bounded.
   double drift_mw = 0;         ///< That of the level's change since the previous sample.
   double unread_drift_mw = 0;  ///< That of a further change, by openings that nobody measures.
   double modelled_share = 0;   ///< Of the inertia. It scales an oscillation.

@@ -22,6 +22,10 @@ PowerEstimate sum_since(const DeficitEstimator& estimator, const PowerStep& step
 
 }  // namespace
 
+bool is_step_sized(const HeldStep& held) {
+  return held.step->size.sigma_mw < max_error_share * held.mw;
+}
+
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
                       const HeldStep& held, const HeldTotal& total) {
   const PowerStep& step = *held.step;
@@ -34,7 +38,7 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   const bool exceeds_two_switchings = held.mw > two_switchings_mw;
   const bool has_fallen = estimator.has_frequency_fallen(step.before_index, held.mw);
   const bool is_located = !step.zone.empty() && !held.is_remainder;
-  const bool is_sized = step.size.sigma_mw < max_error_share * held.mw;
+  const bool is_sized = is_step_sized(held);
   const bool outlasts_fault = age > ShedSchedule::max_fault_count;
   const bool outlasts_return = age >= ShedSchedule::lasting_loss_count;
 
@@ -43,14 +47,14 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
     return false;
   }
   // A switched line changes the losses, which is shed only as far as frequency needs it.
-  if (step.has_switched_line && !is_large && !total.is_urgent) {
+  if (step.has_switched_line && step.size.mean_mw <= prompt_mw && !total.is_urgent) {
     return false;
   }
   // More than the unmetered sources gave is a resistive fault, load, or a trip that was missed.
   if (held.mw > step.supply_mw + step.size.sigma_mw) {
     const bool is_plain = !step.follows_fault && step.kind != PowerStep::Kind::gap;
     return outlasts_fault && exceeds_switching && has_fallen && !estimator.is_in_fault() &&
-           ((step.may_be_trip && (is_large || is_sized)) ||
+           ((step.may_be_trip && (is_sized || (is_large && (is_plain || total.is_urgent)))) ||
             (is_large && is_plain && (total.is_urgent || (is_located && total.is_low))));
   }
   // Frequency stays low after a shed, while a fault's errors can still pass for a further loss.
@@ -82,12 +86,13 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   }
   if (step.follows_fault || held.is_remainder) {
     // What remains of a loss is no switching, and is shed once a feeder can resolve it.
-    const bool remains_of_loss =
-        !step.zone.empty() && held.mw > remainder_sigmas * sum_since(estimator, step).sigma_mw &&
-        step.size.mean_mw > two_switchings_mw && held.mw > estimator.get_resolution_mw() / 2;
+    const bool remains_of_loss = (!step.zone.empty() || is_sized) &&
+                                 held.mw > remainder_sigmas * sum_since(estimator, step).sigma_mw &&
+                                 step.size.mean_mw > two_switchings_mw &&
+                                 held.mw > estimator.get_resolution_mw() / 2;
     return has_fallen && (outlasts_return ? exceeds_two_switchings || remains_of_loss ||
                                                 (exceeds_switching && total.is_low)
-                                          : is_located && is_large && !step.may_return);
+                                          : is_located && is_large && is_sized && !step.may_return);
   }
   if (step.kind == PowerStep::Kind::gap) {
     return exceeds_switching && has_fallen && is_sized;

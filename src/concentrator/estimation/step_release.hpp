@@ -19,6 +19,9 @@ struct HeldTotal {
   bool is_urgent = false;    ///< It cannot wait for generation to return.
 };
 
+/// Whether no error of the playback can be as large as `held`.
+bool is_step_sized(const HeldStep& held);
+
 /// Whether `held` may be shed now: no fault, switching or oscillation explains it, and it is not
 /// generation that may still return.
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,

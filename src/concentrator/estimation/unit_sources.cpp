@@ -89,7 +89,10 @@ void UnitSources::reject_meter(std::size_t unit, SampleIndex index, BalanceHisto
   if (record.last_rejected_index == never && index >= record.first_rejected_index) {
     return;
   }
-  record.first_rejected_index = index;
+  // Readings that were rejected earlier stay so while the history has them.
+  if (record.last_rejected_index == never || record.last_rejected_index < history.front().index) {
+    record.first_rejected_index = index;
+  }
   record.last_rejected_index = never;
   ++revision_;
   // The model has followed the faulty readings.
@@ -114,7 +117,10 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
       })) {
     return reject_meter(unit, newest.index - frozen_count + 1, history);
   }
-  // Two samples must disagree, because the relays' readings can be a sample later.
+  // Two samples must disagree, because the relays' readings can be a sample later. Only a jump
+  // counts, because the model lags a ramp.
+  const UnitValues& start = history.end()[-lookback_count - 1].units[unit];
+  const float start_mw = std::isnan(start.meter.mw) ? 0 : start.meter.mw - start.get_model_mw();
   const std::size_t bus = to_index(grid.units[unit].bus);
   const UnitValues& values = newest.units[unit];
   const double tolerance_mw =
@@ -127,7 +133,8 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
             const UnitValues& item = sample.units[unit];
             return item.meter.is_online == true && is_online(unit, sample.index) &&
                    !sample.is_missing[bus] &&
-                   std::abs(item.meter.mw - item.get_model_mw()) >
+                   std::min(std::abs(item.meter.mw - item.get_model_mw()),
+                            std::abs(item.meter.mw - item.get_model_mw() - start_mw)) >
                        tolerance_mw +
                            2 * std::abs((1 - sample.voltages_pu[static_cast<Eigen::Index>(bus)]) *
                                         item.get_model_mw());
@@ -263,7 +270,8 @@ void UnitSources::apply_telemetry(const UnitStates& states, BalanceHistory& hist
     }
     if (error_mw > tolerance_mw) {
       reject_meter(unit, index, history);
-    } else if (index > record.first_rejected_index && record.last_rejected_index == never) {
+    } else if (index - lookback_count > record.first_rejected_index &&
+               record.last_rejected_index == never) {
       record.last_rejected_index = history.back().index;
     }
   }

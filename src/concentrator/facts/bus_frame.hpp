@@ -8,7 +8,7 @@
 namespace zomara {
 
 /// A frame waits at most this long, if most relays are late as on overloaded hosts.
-inline constexpr Duration overload_report_delay_limit = 600ms;
+inline constexpr Duration overload_report_delay_limit = 1s;
 
 /// Every bus at one sample. A bus with no valid reading is NaN.
 struct BusFrame {

@@ -102,6 +102,9 @@ void ShedLedger::record_closing(FeederId feeder) {
 /// A relay that is heard again corrects the estimate of its load, before any table does.
 void ShedLedger::record_loads(GridTime now, const wire::SubstationReading& reading) {
   const std::vector<FeederId>& feeders = grid_->substations[reading.substation()].feeders;
+  // Load follows voltage with an exponent of up to 2, so this keeps the error of its correction
+  // under the change that counts.
+  const bool is_normal = std::abs(reading.voltage_pu() - 1) < max_unheard_error_share / 2;
   int value_index = 0;
   for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
     if (!has_breaker(reading.reporters(), breaker) || value_index == reading.loads_mw_size()) {
@@ -112,9 +115,13 @@ void ShedLedger::record_loads(GridTime now, const wire::SubstationReading& readi
     if (record.opening_index || has_breaker(reading.open_breakers(), breaker)) {
       continue;
     }
-    const GridTime loaded_time = std::exchange(record.loaded_time, now);
-    if (loaded_time > distant_past && now - loaded_time > late_relay_timeout &&
-        std::isfinite(load_mw) &&
+    const bool was_unheard =
+        record.loaded_time > distant_past && now - record.loaded_time > late_relay_timeout;
+    if (was_unheard && !is_normal) {
+      continue;
+    }
+    record.loaded_time = now;
+    if (was_unheard && std::isfinite(load_mw) &&
         std::abs(load_mw - record.load_mw) > max_unheard_error_share * std::abs(record.load_mw)) {
       substations_[reading.substation()].correction_mw += record.load_mw - load_mw;
       record.load_mw = record.measured_mw = load_mw;

@@ -19,6 +19,21 @@ TEST(ClosedLoop, RelievesALossWithNoUnitWithinTheGoal) {
   EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 250);
 }
 
+TEST(ClosedLoop, RecoversFromARampOfUndetectedStepsWithNoMeters) {
+  std::vector<std::string> steps;
+  for (int index = 0; index < 43; ++index) {
+    steps.push_back(
+        fmt::format("{{at_s = {:.1f}, type = 'generation_loss', substation = '{}', mw = 3.457}}",
+                    1 + 0.1 * index, index % 2 == 0 ? "S33" : "S20"));
+  }
+  const Scenario scenario = parse_scenario(
+      fmt::format(
+          "seed = 701003109\nduration_s = 16\nsystem = {{unit_meters = false}}\nevent = [{}]",
+          fmt::join(steps, ",")),
+      "case.toml");
+  EXPECT_THAT(FleetRig(scenario).run_scenario(), HoldsPromises());
+}
+
 TEST(ClosedLoop, FindsAnUnmeteredTripByPlayback) {
   const Verdict verdict = run_events(largest_trip, false);
   ASSERT_THAT(verdict, HoldsPromises());

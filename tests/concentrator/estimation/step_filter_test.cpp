@@ -61,6 +61,19 @@ TEST(FitLevels, StandardDeviationMatchesTheErrorOfSeededNoise) {
   EXPECT_NEAR(mean_square, 1, 0.3);
 }
 
+TEST(FitLevels, ASwingOfTheModelsAveragesOutFasterThanALastingError) {
+  const auto fit_sigma_mw = [](double BalanceEquation::*error_mw) {
+    std::vector<BalanceEquation> equations = make_step();
+    equations.resize(100, equations.back());
+    for (BalanceEquation& equation : std::span(equations).subspan(20)) {
+      equation.*error_mw = 20;
+    }
+    return fit_levels(equations, jumps).sum_jumps(0, 1).sigma_mw;
+  };
+  EXPECT_LT(fit_sigma_mw(&BalanceEquation::swing_error_mw),
+            fit_sigma_mw(&BalanceEquation::model_error_mw) / 2);
+}
+
 TEST(FitLevels, InvalidEquationsSizeNothing) {
   std::vector<BalanceEquation> equations = make_step();
   for (BalanceEquation& equation : std::span(equations).subspan(20)) {

@@ -1,0 +1,44 @@
+#include "concentrator/decision/closed_loop.hpp"
+
+namespace zomara {
+namespace {
+
+TEST(MeterFault, ARealTripDoesNotConfirmAFalseOne) {
+  EXPECT_THAT(run_events("{at_s = 2.321, type = 'crash', relays = 'substation:S14,S15,S16,S17'},"
+                         "{at_s = 3.108, type = 'meter_fault', unit = 'G08', state = 'false_trip'},"
+                         "{at_s = 3.159, type = 'unit_trip', unit = 'G04'}",
+                         true, "night"),
+              HoldsPromises());
+}
+
+TEST(MeterFault, AShortCircuitDoesNotConfirmAFalseTrip) {
+  EXPECT_THAT(
+      run_events("{at_s = 3.07, type = 'meter_fault', unit = 'G13', state = 'false_trip'},"
+                 "{at_s = 3.076, type = 'short_circuit', substation = 'S07', duration_s = 0.112}"),
+      HoldsPromises());
+}
+
+TEST(MeterFault, TheFallOfAResistiveFaultConfirmsNoErrorOfThePlayback) {
+  EXPECT_THAT(run_events("{at_s = 2.347, type = 'short_circuit', substation = 'S15', "
+                         "resistance_pu = 0.222, duration_s = 0.303},"
+                         "{at_s = 2.475, type = 'meter_fault', unit = 'G04', state = 'silent'}"),
+              HoldsPromises());
+}
+
+TEST(MeterFault, ReadingsStayRejectedAfterAScanThatPrecedesTheFault) {
+  const Scenario scenario = parse_scenario(R"(
+      seed = 701000125
+      duration_s = 13
+      output_mw = {G02 = 66.165}
+      event = [
+        {at_s = 1.04, type = 'isolate', relays = 'substation:S03'},
+        {at_s = 1.051, type = 'meter_fault', unit = 'G02', state = 'gain', magnitude = -1},
+        {at_s = 2.761, type = 'unit_trip', unit = 'G02'},
+        {at_s = 2.761, type = 'crash', relays = 'substation:S02,S30'},
+        {at_s = 2.826, type = 'isolate', relays = 'substation:S01'}])",
+                                           "case.toml");
+  EXPECT_THAT(FleetRig(scenario).run_scenario(), HoldsPromises());
+}
+
+}  // namespace
+}  // namespace zomara
