@@ -19,5 +19,9 @@
   incidents before it. Test: `RestartWithAnEarlierClockDiscardsConfirmationsFromTheFuture`.
 - **A wrong test:** The mock cluster sent no input after its clock stepped back, so `KnownIssueFutureTable` passed for lack of a leader.
   It now has a leader, and tables still stop.
-- **Tables are not fixed.** Table records, order activations and the load history are searched by time, and the newest table's telemetry is
+- **Tables were not fixed at first.** Table records, order activations and the load history are searched by time, and the newest table's telemetry is
   adopted at a start. All must be rewound in one write, without losing the tables that logged openings refer to. That was not attempted.
+- **Fourth fix:** A leader that finds the newest table over 4 s ahead replaces the recent tables and orders by one expired copy, in one write. The tables that
+  the log names are in another stream, and stay. Shifting each record in memory was rejected: the streams are trimmed separately, so a reader could not tell which orders to shift.
+  Test: `TablesContinueAfterARestartWithAnEarlierClock`; it has not run on real processes. The load history has a gap until the wrong date, and an opening
+  with that date still blocks restore (`KnownIssueFutureIncident`).

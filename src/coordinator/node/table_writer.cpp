@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/node/table_rewind.hpp"
 #include "coordinator/node/table_slices.hpp"
 #include "coordinator/tables/shadow_settings.hpp"
 #include "coordinator/tables/stored_inertia.hpp"
@@ -136,7 +137,8 @@ bool TableWriter::poll_schedule(GridTime now) {
 }
 
 void TableWriter::prepare_write(Now now, WriteBatch& batch) {
-  if (!node_.servers.may_plan_tables || !poll_schedule(now.grid)) {
+  if (!node_.servers.may_plan_tables ||
+      rewind_future_tables(node_.get_state().tables, now.grid, batch) || !poll_schedule(now.grid)) {
     return;
   }
   node_.validate_loads(now.grid);

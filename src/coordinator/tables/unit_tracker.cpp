@@ -104,6 +104,11 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
       !std::ranges::all_of(telemetry.output_mw(), [](float mw) { return std::isfinite(mw); })) {
     return false;
   }
+  // It has adopted a table from before a correction of the clock.
+  if (!is_valid_timestamp(to_nanoseconds(state_.measured_time), now) &&
+      state_.measured_time > now) {
+    *this = UnitTracker(*grid_);
+  }
   const GridTime time = to_grid_time(telemetry.measured_ns());
   if (time <= state_.measured_time || precedes_outage(telemetry) || awaits_status(telemetry)) {
     return true;

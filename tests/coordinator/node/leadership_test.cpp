@@ -426,16 +426,41 @@ TEST_F(Leadership, DefaultScanIsRefusedBeforeTheStoreIsRead) {
   EXPECT_FALSE(is_scan_refused(StoreLink::loses_responses, 20));
 }
 
-using KnownIssueFutureTable = Leadership;
-
-TEST_F(KnownIssueFutureTable, TablesContinueAfterARestartWithAnEarlierClock) {
+TEST_F(Leadership, TablesContinueAfterARestartWithAnEarlierClock) {
   run_for(3s);
+  execute_command(SettingsChange{.feeders = {FeederId{0}}, .continuity_price = 9});
+  run_for(2s);
   const std::uint64_t version = get_leader().get_state().tables.get_newest_version();
   now.grid -= 1h;
+  unit_output_mw[0] -= 10;
+  unit_output_mw[1] += 10;
   restart_all_nodes();
-  run_for(30s);
-  const std::uint64_t newest_version = get_leader().get_state().tables.get_newest_version();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(newest_version, version + 1), "");
+  run_for(10s);
+  EXPECT_GT(header.version(), version + 1);
+  EXPECT_LT(std::chrono::abs(now.grid - to_grid_time(header.planned_ns())), 1s);
+  for (const TestNode& node : nodes) {
+    const TableArchive& tables = node.coordinator->get_state().tables;
+    EXPECT_TRUE(std::ranges::is_sorted(tables.records, {}, &stored::TableRecord::committed_ns));
+    EXPECT_NEAR(read_unit_state(tables.rows.back()).output_mw.at(0), unit_output_mw[0], 0.1);
+    EXPECT_EQ(tables.get_current_ranking(now.grid).back().feeder, FeederId{0});
+  }
+}
+
+using KnownIssueFutureIncident = Leadership;
+
+TEST_F(KnownIssueFutureIncident, RestoreIsAcceptedAfterARestartWithAnEarlierClock) {
+  run_for(3s);
+  deliver_records({open_breaker(0)});
+  run_for(2s);
+  now.grid -= 1h;
+  restart_all_nodes();
+  run_for(60s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted), "");
+  now.grid += 1h;
+  restart_all_nodes();
+  run_for(60s);
+  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
 }
 
 TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {
