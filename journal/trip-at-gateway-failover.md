@@ -13,3 +13,14 @@
   Now they shed 96 to 104%, and 3 skip one rank.
 - **Not fixable:** No coil can be written while no gateway runs, and a round cannot wait for it. Writing an expired trip would add to its replacement.
 - **Tests:** `RetriesOnceATripThatWasCommandedInAGapOfSamples`, `SuccessorSendsOnlyAnAutomaticTripShortlyAfterItsExpiry`.
+
+## A failure that was not the failover's
+
+The device test shed 115% of a 20 MW trip, 0.4 s late, in 5 of 31 runs with three at a time on 4 cores. With the same failover and no earlier trip, 0 of 21 did.
+
+- **Cause.** Its shadow-mode check returned the grid to its initial state within one sample. The concentrators measured that as steps of up to 165 MW, one of them a
+  drop of load at the unit's bus. With no meters, a trip within 50 s of such a drop is taken for the load's return.
+- **Tried:** ignoring earlier drops. Trips were then named, but 2 of 22 returns of load were shed as trips. Excluding only a unit of about the drop's size
+  relieved six trips in 0.2 to 0.4 s and not 2.1 to 2.4 s, but shed 1 of 6 partial returns. Netting the drop against earlier losses changed nothing. None was kept.
+- **Fix.** The test's reset now lies in a gap of the samples, as [a restart of the plant](plant-restart-opened-feeders.md) does. Its assertions are unchanged.
+  The real fault is `trip-resembles-returning-load`.

@@ -22,10 +22,11 @@ from pathlib import Path
 from breaker_server import BreakerServer
 from goose_frames import GATEWAY_INTERFACES, enter_private_network
 from goose_server import GooseServer
-from pmu_server import NOMINAL_KV, PmuServer
+from pmu_server import NOMINAL_KV, PmuServer, StreamFault
 from simulated_grid import SimulatedGrid
 from station_file import format_station_file
 
+RESET_GAP_S = 4
 HOST_ROLES = {"centre": ["store", "coordinator", "concentrator"] * 3,
               "north": ["relay"], "south": ["relay"]}
 
@@ -197,9 +198,17 @@ class DeviceDeployment(contextlib.ExitStack):
         return self.trip_unit(max(self.grid.unit_mw, key=self.grid.unit_mw.get))
 
     def reset_grid(self):
+        """No grid returns to its initial state at once. As at a restart of the simulated plant,
+        the jump lies in a gap of the samples, or it would be measured as steps of power."""
+        faults = [pmu.fault.value for pmu in self.pmus]
+        for pmu in self.pmus:
+            pmu.fault.value = StreamFault.SILENT
         self.trip_times_s.clear()
         self.grid.send_command("reset")
         self.contact_times_ns[:] = [0] * len(self.contact_times_ns)
+        time.sleep(RESET_GAP_S)
+        for pmu, fault in zip(self.pmus, faults):
+            pmu.fault.value = fault
 
     def get_active_gateway_pid(self, host):
         log = (self.directory / f"{host}.log").read_text()
