@@ -33,6 +33,16 @@ void install_what_if(CLI::App& app, int& exit_code) {
   });
 }
 
+void install_islands(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(
+      app, "islands", "Show each island's frequency, units, load and reserve, and the dead areas");
+  builder.add_limit();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    session.print_response(session.get_client().get_pages("/islands", arguments.limit),
+                           format_islands);
+  });
+}
+
 void install_table(CLI::App& app, int& exit_code) {
   CommandBuilder builder(app, "table", "Show the shed table in rank order");
   builder.command.add_option("search,--search", builder.arguments->name,
@@ -198,14 +208,47 @@ void install_restore(CLI::App& app, int& exit_code) {
                            "Reclose as much as generation carries, highest price first");
   builder.add_field<double>("--mw", "mw", "Reclose at most this many MW")->excludes("--all");
   builder.add_feeders("--feeders", "feeders", "Reclose only these feeders")->excludes("--all");
+  builder.add_feeders("--substations", "substations", "Reclose only at these substations")
+      ->type_name("SUBSTATION")
+      ->excludes("--feeders");
+  builder.command
+      .add_option("--island", builder.arguments->name, "Only the island that has this substation")
+      ->type_name("SUBSTATION")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; })
+      ->excludes("--feeders");
   builder.add_limit();
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    const bool has_island = !arguments.name.empty();
     if (arguments.should_restore_all || !arguments.body.empty()) {
-      return session.run_command("/restore", arguments.body);
+      Json body = arguments.body;
+      if (has_island) {
+        body["island"] = arguments.name;
+      }
+      return session.run_command("/restore", body);
     }
-    session.print_response(session.get_client().get_pages("/restore", arguments.limit),
+    const std::string query = has_island ? "?island=" + encode_url_component(arguments.name) : "";
+    session.print_response(session.get_client().get_pages("/restore" + query, arguments.limit),
                            format_restore);
     return true;
+  });
+}
+
+void install_open_dead(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "open-dead",
+                         "Open all feeders of dead substations, before a black start",
+                         CommandKind::write);
+  builder
+      .add_feeders("substations,--substations", "substations", "Default: every isolated dead area")
+      ->type_name("SUBSTATION");
+  builder.command.add_flag("--preview", builder.arguments->is_preview,
+                           "Show what opens and what stays closed, and change nothing");
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) -> bool {
+    if (!arguments.is_preview) {
+      return session.run_command("/open-dead", arguments.body);
+    }
+    const Json preview = session.get_client().post_json("/open-dead/preview", arguments.body);
+    session.print_response(preview, format_dead_area_preview);
+    return preview.at("is_acceptable");
   });
 }
 
@@ -278,9 +321,10 @@ void install_archive(CLI::App& app, int& exit_code) {
 
 void install_operator_commands(CLI::App& app, int& exit_code) {
   for (const CommandInstaller install :
-       {install_status, install_coverage, install_what_if, install_table, install_history,
-        install_log, install_incidents, install_alarms, install_settings, install_shed,
-        install_restore, install_abort, install_tag, install_field_check, install_archive}) {
+       {install_status, install_islands, install_coverage, install_what_if, install_table,
+        install_history, install_log, install_incidents, install_alarms, install_settings,
+        install_shed, install_restore, install_open_dead, install_abort, install_tag,
+        install_field_check, install_archive}) {
     install(app, exit_code);
   }
   install_listing(app, exit_code, "alarm-history", "/alarms/history",

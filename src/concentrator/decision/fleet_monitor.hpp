@@ -35,6 +35,7 @@ class FleetMonitor {
   bool is_bus_excluded(BusId bus) const { return islands_.is_bus_excluded(bus); }
 
   std::size_t get_island_count() const { return islands_.get_monitors().size(); }
+  std::size_t find_island(BusId bus) const { return islands_.find_island(bus); }
 
  private:
   struct Peer {

@@ -36,8 +36,10 @@ class IslandSet {
 
   bool is_bus_excluded(BusId bus) const;
 
- private:
+  /// Returns an index of `get_monitors`.
   std::size_t find_island(BusId bus) const;
+
+ private:
   std::unique_ptr<IslandMonitor> make_monitor(std::vector<std::size_t> buses,
                                               const IslandMonitor& parent) const;
   void split_island(std::size_t index, const GridSplit& split);

@@ -37,7 +37,8 @@ class Concentrator::Implementation {
         sensors_(grid.feeders.size()),
         meters_(grid.units.size()),
         summaries_(grid, shard_, index, server_counts.concentrator_count),
-        trace_(grid) {}
+        buses_(grid, options),
+        trace_(grid, &buses_) {}
 
   void handle_reports(Now now, const ReportBatch& batch) {
     superseded_report_count_ += batch.superseded_count;
@@ -70,6 +71,9 @@ class Concentrator::Implementation {
     sensors_.update_alarms(now.grid, shard_);
     summaries_.send_summary(now.grid, shard_, coordinators_, outbox);
     trace_.send_trace(now.grid, shard_, coordinators_, outbox);
+    if (buses_.poll_timer(now.grid)) {
+      buses_.send_summary(now.grid, shard_, encode_bus_islands(), coordinators_, outbox);
+    }
     models_.handle_timer(now.monotonic, outbox);
     meters_.send_summary(now.grid, coordinators_, outbox);
     if (counter_timer_.poll_expiry(now.grid)) {
@@ -100,6 +104,14 @@ class Concentrator::Implementation {
     if (const auto model = parse_response_model(content)) {
       monitor_.set_model(model->grid);
     }
+  }
+
+  std::string encode_bus_islands() const {
+    std::string indexes(monitor_.get_island_count() > 1 ? grid_.buses.size() : 0, 0);
+    for (std::size_t bus = 0; bus < indexes.size(); ++bus) {
+      indexes[bus] = static_cast<char>(monitor_.find_island(to_id<BusId>(bus)));
+    }
+    return indexes;
   }
 
   // Each handler returns false for an invalid message.
@@ -226,6 +238,7 @@ class Concentrator::Implementation {
   SensorComparison sensors_;
   MeterStatistics meters_;
   SummarySender summaries_;
+  BusSummarySender buses_;
   TraceBuilder trace_;
 
   IntervalTimer counter_timer_{1s};

@@ -54,7 +54,8 @@ float compute_load_relief_share(GridTime now, const Grid& grid, const Shard& sha
 
 }  // namespace
 
-TraceBuilder::TraceBuilder(const Grid& grid) : grid_(grid), load_averages_(grid.feeders.size()) {}
+TraceBuilder::TraceBuilder(const Grid& grid, BusSummarySender* buses)
+    : grid_(grid), buses_(buses), load_averages_(grid.feeders.size()) {}
 
 void TraceBuilder::add_report(const ServedFeeder& feeder) {
   const Report& report = feeder.report;
@@ -148,6 +149,10 @@ TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
     const std::size_t index = &bus - frame.buses.data();
     point.measured_buses[index / 8] |= static_cast<char>(1 << index % 8);
     if (voltage_pu >= min_energized_voltage_pu && frequency_hz > 0) {
+      if (buses_ != nullptr) {
+        buses_->add_frequency(to_id<BusId>(index), GridTime(frame.sample_index * sample_period),
+                              frequency_hz);
+      }
       point.mean_hz += frequency_hz;
       point.min_hz = std::min(point.min_hz, frequency_hz);
       point.max_hz = std::max(point.max_hz, frequency_hz);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/protocol/outbox.hpp"
+#include "concentrator/reports/bus_summary_sender.hpp"
 #include "concentrator/reports/interval_timer.hpp"
 #include "concentrator/reports/shard.hpp"
 
@@ -16,8 +17,8 @@ class TraceBuilder {
  public:
   static constexpr Duration period = 100ms;
 
-  /// `grid` must outlive the builder.
-  explicit TraceBuilder(const Grid& grid);
+  /// `buses` receives the frequency of each bus. Both arguments must outlive the builder.
+  explicit TraceBuilder(const Grid& grid, BusSummarySender* buses = nullptr);
 
   /// Takes the feeder's newest report, once.
   void add_report(const ServedFeeder& feeder);
@@ -65,6 +66,7 @@ class TraceBuilder {
   void flush_points(std::span<const NodeId> coordinators, Outbox& outbox);
 
   const Grid& grid_;
+  BusSummarySender* buses_;
   std::vector<LoadAverage> load_averages_;  ///< By feeder.
   double load_over_average_ = 1;            ///< Of the closed feeders, in the newest point.
   // Sums over the feeders that have an average.

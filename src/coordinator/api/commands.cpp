@@ -78,7 +78,21 @@ SettingsChange parse_preview(const ApiRequest& request) {
 
 OperatorCommand parse_restore(const ApiRequest& request) {
   RequestBody body(request);
-  return finish_command(body, RestoreCommand{.mw = take_mw(body), .feeders = take_selection(body)});
+  RestoreCommand command{.mw = take_mw(body),
+                         .feeders = take_selection(body),
+                         .buses = body.take_buses("substations", request.grid)};
+  if (const std::optional<std::string> name = body.take_text("island", max_name_size)) {
+    command.island_bus = parse_bus(request.grid, "island", *name);
+  }
+  if (!command.feeders.empty() && (!command.buses.empty() || command.island_bus)) {
+    throw InputError("feeders excludes substations and island");
+  }
+  return finish_command(body, std::move(command));
+}
+
+OperatorCommand parse_dead_area(const ApiRequest& request) {
+  RequestBody body(request);
+  return finish_command(body, DeadAreaCommand{body.take_buses("substations", request.grid)});
 }
 
 OperatorCommand parse_manual_shed(const ApiRequest& request) {

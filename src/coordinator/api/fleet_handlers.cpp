@@ -1,6 +1,8 @@
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/api/system_summary.hpp"
+#include "coordinator/switching/interlocks.hpp"
+#include "coordinator/switching/island_contexts.hpp"
 
 namespace zomara::api {
 namespace {
@@ -41,7 +43,41 @@ Json encode_totals(const FleetTotals& totals) {
           {"last_known_connected_mw", round_value(totals.last_known_connected_mw)},
           {"shed_mw", round_value(totals.shed_mw)},
           {"estimated_shed_count", totals.estimated_shed_count},
-          {"shed_customer_count", totals.shed_customer_count}};
+          {"shed_customer_count", totals.shed_customer_count},
+          {"dead_count", totals.dead_count},
+          {"dead_mw", round_value(totals.dead_mw)},
+          {"dark_customer_count", totals.dark_customer_count}};
+}
+
+std::string_view get_island_state(const GridIsland& island, const SwitchingContext& context) {
+  if (island.is_dead || !context.steady_since) {
+    return island.is_dead ? "no_voltage" : "unknown";
+  }
+  return island.last_excursion >= context.now - SteadyMonitor::max_sample_gap ? "abnormal"
+                                                                              : "steady";
+}
+
+/// `context` is that of the island.
+Json encode_island(const ApiRequest& request, std::size_t index, const SwitchingContext& context) {
+  const Grid& grid = request.grid;
+  const GridIsland& island = context.islands.islands[index];
+  const wire::SwitchingState& state = request.coordinator.get_switching_state();
+  const bool has_frequency = !island.is_dead && context.steady_since;
+  return {{"island", grid[island.buses.front()].name},
+          {"is_dead", island.is_dead},
+          {"is_isolated", island.is_isolated},
+          {"substation_count", island.buses.size()},
+          {"substations", encode_array(island.buses, [&](BusId bus) { return grid[bus].name; })},
+          {"frequency_hz", encode_if(has_frequency, round_value(context.frequency_hz))},
+          {"frequency_state", get_island_state(island, context)},
+          {"steady_duration_s", round_value(to_seconds(get_steady_duration(context)))},
+          {"units", encode_array(island.units, [&](UnitId unit) { return grid[unit].name; })},
+          {"generation_mw", round_value(island.generation_mw)},
+          {"online_capacity_mw", round_value(island.online_capacity_mw)},
+          {"kinetic_energy_mw_s", round_value(island.kinetic_energy_mw_s)},
+          {"spinning_reserve_mw", round_value(get_spinning_reserve_mw(context))},
+          {"headroom_mw", round_value(get_headroom_mw(context, state))},
+          {"fleet", encode_totals(request.get_summary().islands[index])}};
 }
 
 Json encode_table(const stored::TableRecord& record, GridTime now) {
@@ -111,6 +147,8 @@ HttpResponse get_status(const ApiRequest& request) {
        {"frequency_state",
         get_frequency_state(coordinator.get_frequency_monitor(), summary.context.now)},
        {"steady_duration_s", round_value(to_seconds(summary.steady_duration))},
+       {"island_count",
+        std::ranges::count(summary.context.islands.islands, false, &GridIsland::is_dead)},
        {"fleet", encode_totals(summary.fleet)},
        {"table", table != nullptr ? encode_table(*table, request.now.grid) : Json()},
        {"log_entry_count", coordinator.get_state().log.get_entries().size()},
@@ -162,9 +200,25 @@ HttpResponse list_buses(const ApiRequest& request) {
   const std::vector<FleetTotals>& totals = request.get_summary().buses;
   Json items = Json::array();
   for (std::size_t index = 0; index < totals.size(); ++index) {
-    items.push_back({{"bus", grid.buses[index].name}, {"fleet", encode_totals(totals[index])}});
+    const GridIsland& island =
+        request.get_summary().context.islands.get_island(to_id<BusId>(index));
+    items.push_back({{"bus", grid.buses[index].name},
+                     {"island", grid[island.buses.front()].name},
+                     {"is_dead", island.is_dead},
+                     {"fleet", encode_totals(totals[index])}});
   }
   return make_json_response({{"as_of_s", encode_time(as_of)}, {"items", std::move(items)}});
+}
+
+HttpResponse list_islands(const ApiRequest& request) {
+  const SystemSummary& summary = request.get_summary();
+  const GridTime as_of = require_view(summary.view_time);
+  Json page = encode_page(request, summary.islands.size(), [&](std::size_t index) {
+    IslandContexts contexts(summary.context, request.coordinator.get_switching_state());
+    return encode_island(request, index, contexts.get_context(index));
+  });
+  page["as_of_s"] = encode_time(as_of);
+  return make_json_response(page);
 }
 
 HttpResponse get_frequency(const ApiRequest& request) {

@@ -13,6 +13,7 @@ HttpResponse get_view(const ApiRequest& request);
 HttpResponse get_status(const ApiRequest& request);
 HttpResponse get_grid(const ApiRequest& request);
 HttpResponse list_buses(const ApiRequest& request);
+HttpResponse list_islands(const ApiRequest& request);
 HttpResponse get_frequency(const ApiRequest& request);
 
 // alarm_handlers.cpp
@@ -50,6 +51,7 @@ HttpResponse get_closings_csv(const ApiRequest& request);
 
 // switching_handlers.cpp
 HttpResponse get_restore(const ApiRequest& request);
+HttpResponse get_dead_area_preview(const ApiRequest& request);
 HttpResponse get_shed_preview(const ApiRequest& request);
 HttpResponse list_tags(const ApiRequest& request);
 HttpResponse list_field_checks(const ApiRequest& request);
@@ -72,6 +74,7 @@ HttpResponse get_metrics(const ApiRequest& request);
 OperatorCommand parse_acknowledgement(const ApiRequest& request);
 OperatorCommand parse_settings(const ApiRequest& request);
 OperatorCommand parse_restore(const ApiRequest& request);
+OperatorCommand parse_dead_area(const ApiRequest& request);
 OperatorCommand parse_manual_shed(const ApiRequest& request);
 OperatorCommand parse_trim(const ApiRequest& request);
 OperatorCommand parse_abort(const ApiRequest& request);

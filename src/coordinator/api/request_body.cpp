@@ -141,6 +141,30 @@ std::optional<std::vector<std::uint32_t>> RequestBody::take_units(const std::str
   return take_indexes(key, grid.units, "units.csv");
 }
 
+BusId parse_bus(const Grid& grid, std::string_view key, std::string_view name) {
+  const std::optional<BusId> bus = find_by_name<BusId>(grid.buses, name);
+  if (!bus) {
+    throw InputError("{} must be from substations.csv, got {}", key, serialize_json(name));
+  }
+  return *bus;
+}
+
+std::vector<BusId> RequestBody::take_buses(const std::string& key, const Grid& grid) {
+  const std::optional<Json> names = take_value(key, "array");
+  if (!names) {
+    return {};
+  }
+  // An empty list would select every substation.
+  if (names->empty() || !std::all_of(names->begin(), names->end(), std::mem_fn(&Json::is_string))) {
+    throw InputError("{} must contain at least one name, and only names", key);
+  }
+  std::set<BusId> buses;
+  for (const std::string& name : names->get<std::set<std::string>>()) {
+    buses.insert(parse_bus(grid, key, name));
+  }
+  return {buses.begin(), buses.end()};
+}
+
 std::vector<std::uint64_t> RequestBody::take_ids(const std::string& key, std::size_t max_count) {
   const std::optional<Json> values = take_value(key, "array");
   if (!values) {

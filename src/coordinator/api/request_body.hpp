@@ -8,6 +8,9 @@
 
 namespace zomara::api {
 
+/// Throws `InputError`, which names `key`, unless substations.csv has `name`.
+BusId parse_bus(const Grid& grid, std::string_view key, std::string_view name);
+
 /// A JSON object of scalars and arrays of scalars. Each `take_*` call removes its key and treats
 /// null as an error, never as absent. Every failure is an `InputError` that names the key.
 class RequestBody {
@@ -26,6 +29,8 @@ class RequestBody {
   /// Returns the index of each line once, in ascending order.
   std::optional<std::vector<std::uint32_t>> take_lines(const std::string& key, const Grid& grid);
   std::optional<std::vector<std::uint32_t>> take_units(const std::string& key, const Grid& grid);
+  /// Returns each bus once, in ascending order; none if `key` is absent.
+  std::vector<BusId> take_buses(const std::string& key, const Grid& grid);
   /// Returns 1 to `max_count` ids in ascending order; none if `key` is absent.
   std::vector<std::uint64_t> take_ids(const std::string& key, std::size_t max_count);
   /// Returns one body for each object of an array; none if `key` is absent.

@@ -5,9 +5,12 @@
 #include "common/core/error.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/json.hpp"
+#include "coordinator/api/request_body.hpp"
 #include "coordinator/state/replica.hpp"
 #include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/dead_area.hpp"
 #include "coordinator/switching/interlocks.hpp"
+#include "coordinator/switching/island_contexts.hpp"
 #include "coordinator/switching/manual_shed.hpp"
 #include "coordinator/switching/order.hpp"
 #include "coordinator/switching/restore_steps.hpp"
@@ -157,8 +160,13 @@ HttpResponse get_shed_preview(const ApiRequest& request) {
 HttpResponse get_restore(const ApiRequest& request) {
   request.get_synchronized_state();
   const Grid& grid = request.grid;
-  const SwitchingContext& context = request.get_summary().context;
+  const SwitchingContext& whole = request.get_summary().context;
   const wire::SwitchingState& state = request.coordinator.get_switching_state();
+  const std::string_view island_name = request.get_text("island");
+  const std::size_t island_index =
+      island_name.empty() ? 0 : whole.islands.get_index(parse_bus(grid, "island", island_name));
+  IslandContexts contexts(whole, state);
+  const SwitchingContext& context = contexts.get_context(island_index);
   std::vector<OpenFeeder> feeders = list_open_feeders(context, state);
   // A field check can have found a breaker closed since its last reading.
   std::erase_if(feeders, [&](const OpenFeeder& open) {
@@ -194,9 +202,48 @@ HttpResponse get_restore(const ApiRequest& request) {
   page["unconfirmed_feeders"] = encode_feeders(grid, list_unconfirmed_openings(context, state));
   page["headroom_mw"] = round_value(get_headroom_mw(context, state));
   page["spinning_reserve_mw"] = round_value(get_spinning_reserve_mw(context));
-  page["restore"] = encode_program(state.restore(), find_restore_wait, context, state);
-  page["manual_shed"] = encode_program(state.manual_shed(), find_manual_shed_wait, context, state);
+  page["restore"] = encode_program(state.restore(), find_restore_wait, whole, state);
+  page["manual_shed"] = encode_program(state.manual_shed(), find_manual_shed_wait, whole, state);
+  page["dead_area_opening"] =
+      encode_program(state.dead_area_opening(), find_dead_area_wait, whole, state);
+  page["island"] = encode_if(whole.islands.is_divided(),
+                             grid[whole.islands.islands[island_index].buses.front()].name);
   return make_json_response(page);
+}
+
+HttpResponse get_dead_area_preview(const ApiRequest& request) {
+  RequestBody body(request);
+  const DeadAreaCommand command{body.take_buses("substations", request.grid)};
+  body.reject_unknown_keys();
+  request.get_synchronized_state();
+  require_reachable_fleet(request);
+  const SwitchingContext& context = request.get_summary().context;
+  const DeadAreaPreview preview = preview_dead_area(command, context);
+  const auto encode_group = [&](const std::vector<FeederId>& feeders) -> Json {
+    LoadTotals totals;
+    for (const FeederId feeder : feeders) {
+      totals.add_feeder(context, feeder);
+    }
+    return {{"feeder_count", totals.feeder_count},
+            {"load_mw", round_value(totals.load_mw)},
+            {"customer_count", totals.customer_count},
+            {"feeders", encode_feeders(request.grid, limit_feeders(request, feeders))}};
+  };
+  const auto get_bus_name = [&](BusId bus) { return request.grid[bus].name; };
+  std::vector<BusId> unconfirmed = preview.buses;
+  std::erase_if(unconfirmed,
+                [&](BusId bus) { return context.islands.get_island(bus).is_isolated; });
+  std::vector<FeederId> unreachable = preview.opened_feeders;
+  std::erase_if(unreachable, [&](FeederId feeder) { return context[feeder].is_relay_reachable; });
+  const SwitchingResult refusal = preview.refusal.value_or(SwitchingResult());
+  return make_json_response({{"is_acceptable", !preview.refusal},
+                             {"reason", encode_if(preview.refusal.has_value(), refusal.reason)},
+                             {"message", refusal.message},
+                             {"substations", encode_array(preview.buses, get_bus_name)},
+                             {"unconfirmed_substations", encode_array(unconfirmed, get_bus_name)},
+                             {"opened", encode_group(preview.opened_feeders)},
+                             {"unreachable", encode_group(unreachable)},
+                             {"retained", encode_group(preview.retained_feeders)}});
 }
 
 HttpResponse list_tags(const ApiRequest& request) {

@@ -3,6 +3,7 @@
 #include "common/protocol/report.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/interlocks.hpp"
+#include "coordinator/switching/island_contexts.hpp"
 
 namespace zomara::api {
 namespace {
@@ -49,7 +50,10 @@ SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
                         .coverage = coordinator.get_coverage(now),
                         .context = coordinator.make_switching_context(now)};
   const SwitchingContext& context = summary.context;
-  summary.steady_duration = get_steady_duration(context);
+  summary.islands.resize(context.islands.islands.size());
+  IslandContexts contexts(context, coordinator.get_switching_state());
+  const SwitchingContext& largest_island = contexts.get_context(std::size_t{0});
+  summary.steady_duration = get_steady_duration(largest_island);
   if (const std::optional<BreakerView> view = coordinator.get_fleet().get_view(now.grid)) {
     summary.view_time = view->as_of;
     summary.is_log_complete =
@@ -60,20 +64,23 @@ SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
     is_shadowed[to_index(row.feeder)] = row.shadow_state.has_value();
   }
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
-    for (FleetTotals* totals :
-         {&summary.fleet, &summary.buses[to_index(grid.feeders[index].bus)]}) {
+    const BusId bus = grid.feeders[index].bus;
+    for (FleetTotals* totals : {&summary.fleet, &summary.buses[to_index(bus)],
+                                &summary.islands[context.islands.get_index(bus)]}) {
       totals->add_feeder(coordinator, to_id<FeederId>(index), summary.positions[index],
-                         is_shadowed[index], now.grid);
+                         is_shadowed[index], context);
     }
   }
   if (coordinator.get_frequency_monitor().describe_nominal_mismatch()) {
     summary.fleet.armed_count = summary.fleet.shadowed_count = 0;
-    for (FleetTotals& totals : summary.buses) {
-      totals.armed_count = totals.shadowed_count = 0;
+    for (std::vector<FleetTotals>* parts : {&summary.buses, &summary.islands}) {
+      for (FleetTotals& totals : *parts) {
+        totals.armed_count = totals.shadowed_count = 0;
+      }
     }
   }
-  if (context.steady_since) {
-    summary.frequency_hz = context.frequency_hz;
+  if (largest_island.steady_since && !context.islands.islands[0].is_dead) {
+    summary.frequency_hz = largest_island.frequency_hz;
   }
   return summary;
 }
@@ -81,7 +88,9 @@ SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
 }  // namespace
 
 void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
-                             const LastKnownPosition& position, bool is_shadowed, GridTime now) {
+                             const LastKnownPosition& position, bool is_shadowed,
+                             const SwitchingContext& context) {
+  const GridTime now = context.now;
   const CoordinatorConfig& config = coordinator.get_config();
   const FeederStatus& status = coordinator.get_fleet()[feeder];
   if ((*config.grid)[feeder].is_retired) {
@@ -101,6 +110,12 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
     last_known_time = std::min(last_known_time.value_or(position.time), position.time);
     last_read_time = std::min(last_read_time.value_or(status.read_time), status.read_time);
   }
+  // A relay without voltage still reports its last load, but its feeder carries none.
+  const bool is_dead =
+      context[feeder].is_dead ||
+      (status.is_reporting(now) && coordinator.get_frequency_monitor().is_deenergized(now));
+  dead_count += is_dead ? 1 : 0;
+  dark_customer_count += is_dead || position.is_open ? (*config.grid)[feeder].customer_count : 0;
   if (position.is_open) {
     const auto [load_mw, is_estimated] = get_shed_load(coordinator, feeder);
     estimated_shed_count += is_estimated ? 1 : 0;
@@ -108,9 +123,9 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
     shed_mw += load_mw;
     last_known_shed_mw += status.is_known(now) ? 0 : load_mw;
     shed_customer_count += (*config.grid)[feeder].customer_count;
-  } else if (!status.is_reporting(now) ||
-             !coordinator.get_frequency_monitor().is_deenergized(now)) {
-    // A relay without voltage still reports its last load, but its feeder carries none.
+  } else if (is_dead) {
+    dead_mw += get_last_load_mw(coordinator, feeder);
+  } else {
     const double load_mw = get_last_load_mw(coordinator, feeder);
     connected_mw += load_mw;
     last_known_connected_mw += is_load_measured(status, now) ? 0 : load_mw;

@@ -23,12 +23,16 @@ struct FleetTotals {
   double shed_mw = 0;
   std::size_t estimated_shed_count = 0;  ///< Open feeders whose part of `shed_mw` is estimated.
   long shed_customer_count = 0;
-  double last_known_shed_mw = 0;            ///< Of `shed_mw`.
+  std::size_t dead_count = 0;     ///< Feeders whose bus has no voltage, whatever their position.
+  double dead_mw = 0;             ///< The former load of the closed ones among those.
+  long dark_customer_count = 0;   ///< On open or dead feeders.
+  double last_known_shed_mw = 0;  ///< Of `shed_mw`.
   std::optional<GridTime> last_known_time;  ///< The oldest, over the unknown breakers.
   std::optional<GridTime> last_read_time;   ///< Likewise, but only by a relay.
 
   void add_feeder(const Coordinator& coordinator, FeederId feeder,
-                  const LastKnownPosition& position, bool is_shadowed, GridTime now);
+                  const LastKnownPosition& position, bool is_shadowed,
+                  const SwitchingContext& context);
 };
 
 /// The figures that take a pass over the fleet. Reads share one, so that cost does not grow with
@@ -37,6 +41,7 @@ struct SystemSummary {
   std::optional<GridTime> view_time;  ///< Empty if this coordinator does not hear the fleet.
   FleetTotals fleet;
   std::vector<FleetTotals> buses;
+  std::vector<FleetTotals> islands;  ///< As in `context.islands`.
   std::vector<LastKnownPosition> positions;
   Ranking ranking;
   std::vector<UnitCoverage> coverage;

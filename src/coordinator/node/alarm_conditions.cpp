@@ -127,6 +127,29 @@ void add_content_alarms(Now now, const Observations& node, std::vector<Alarm>& a
   }
 }
 
+void add_island_alarms(const Grid& grid, const IslandMap& map, std::vector<Alarm>& alarms) {
+  const auto live_count = std::ranges::count(map.islands, false, &GridIsland::is_dead);
+  if (live_count > 1) {
+    alarms.push_back(
+        {"grid_split", critical, fmt::format("The grid runs as {} islands.", live_count)});
+  }
+  Alarm dead{"substations_dead", critical};
+  std::size_t bus_count = 0;
+  for (const GridIsland& island : map.islands) {
+    bus_count += island.is_dead ? island.buses.size() : 0;
+  }
+  for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+    if (map.is_dead(grid.feeders[index].bus) && !grid.feeders[index].is_retired) {
+      dead.feeders.push_back(to_id<FeederId>(index));
+    }
+  }
+  // A total blackout has an alarm of its own.
+  if (live_count > 0 && bus_count > 0) {
+    dead.message = fmt::format("Substations without voltage: {}.", bus_count);
+    alarms.push_back(std::move(dead));
+  }
+}
+
 void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
   const SystemOptions& options = node.config.options;
   if (const auto mismatch = node.frequency.describe_nominal_mismatch()) {
@@ -140,6 +163,7 @@ void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>&
                                   options.steady_minimum_hz, options.steady_maximum_hz)});
     alarms.back().raised_time = *node.frequency.get_last_excursion();
   }
+  add_island_alarms(*node.config.grid, node.get_islands(now), alarms);
   if (node.models.has_failed()) {
     alarms.push_back({"model_unsolved", warning,
                       "The grid files give no power flow for the present load and generation. "

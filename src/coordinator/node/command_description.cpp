@@ -75,11 +75,21 @@ struct DescriptionVisitor {
   }
 
   Description operator()(const RestoreCommand& command) const {
+    std::string text = command.feeders.empty() ? "Restore all" : "Restore";
     if (command.mw) {
-      return {fmt::format("Restore {} MW", *command.mw), command.feeders, stored::COMMAND_RESTORE};
+      text = fmt::format("Restore {} MW", *command.mw);
     }
-    return {command.feeders.empty() ? "Restore all" : "Restore", command.feeders,
+    if (command.island_bus) {
+      text += " in the island of " + get_name(*command.island_bus);
+    }
+    return {text + format_buses(command.buses),
+            command.feeders.empty() ? list_feeders(command.buses) : command.feeders,
             stored::COMMAND_RESTORE};
+  }
+
+  Description operator()(const DeadAreaCommand& command) const {
+    return {"Open all dead feeders" + format_buses(command.buses), list_feeders(command.buses),
+            stored::COMMAND_DEAD_AREA_OPENING};
   }
 
   Description operator()(const AbortCommand& /*command*/) const {
@@ -108,6 +118,29 @@ struct DescriptionVisitor {
                         exists ? grid[command.substation].name : "an unknown substation",
                         command.open_feeders.size(), format_note(command.note)),
             command.open_feeders};
+  }
+
+  std::string get_name(BusId bus) const {
+    return to_index(bus) < grid.buses.size() ? grid[bus].name : "an unknown substation";
+  }
+
+  /// The audit entry lists the feeders of every bus, so the text names only the first.
+  std::string format_buses(const std::vector<BusId>& buses) const {
+    if (buses.empty()) {
+      return "";
+    }
+    return " at " + get_name(buses.front()) +
+           (buses.size() > 1 ? fmt::format(" and {} more", buses.size() - 1) : "");
+  }
+
+  std::vector<FeederId> list_feeders(const std::vector<BusId>& buses) const {
+    std::vector<FeederId> feeders;
+    for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+      if (std::ranges::binary_search(buses, grid.feeders[index].bus)) {
+        feeders.push_back(to_id<FeederId>(index));
+      }
+    }
+    return feeders;
   }
 
   static std::string format_note(const std::string& note) {

@@ -148,12 +148,14 @@ bool is_audit_full(const Observations& node, const OperatorCommand& command) {
   if (!std::holds_alternative<AbortCommand>(*action)) {
     // These protect a crew or the grid, so they cannot wait for an archive.
     const auto* tag = std::get_if<TagCommand>(action);
-    const bool is_urgent =
-        (tag != nullptr && tag->is_tagged) || std::holds_alternative<ManualShedCommand>(*action);
+    const bool is_urgent = (tag != nullptr && tag->is_tagged) ||
+                           std::holds_alternative<ManualShedCommand>(*action) ||
+                           std::holds_alternative<DeadAreaCommand>(*action);
     return size_bytes >= max_audit_size_bytes + (is_urgent ? max_audit_size_bytes / 2 : 0);
   }
   // An idle abort needs its entry too, which supersedes delayed commands.
   return size_bytes >= 2 * max_audit_size_bytes && !is_running(node.switching.restore()) &&
+         !is_running(node.switching.dead_area_opening()) &&
          !is_running(node.switching.manual_shed());
 }
 

@@ -145,6 +145,8 @@ struct Coordinator::Implementation {
         return node.fleet.add_summary(now.grid, sender.index, message.fleet_summary());
       case wire::Message::kFrequencyTrace:
         return node.add_trace(now.grid, sender, message.frequency_trace());
+      case wire::Message::kBusSummary:
+        return node.buses.add_summary(now.grid, sender.index, message.bus_summary());
       case wire::Message::kMeterSummary:
         return node.add_meter_summary(now.grid, message.meter_summary());
       case wire::Message::kNodeCounters:
@@ -331,6 +333,10 @@ const FrequencyMonitor& Coordinator::get_frequency_monitor() const {
 
 const wire::SwitchingState& Coordinator::get_switching_state() const {
   return implementation_->node.switching;
+}
+
+IslandMap Coordinator::get_islands(Now now) const {
+  return implementation_->node.get_islands(now.grid);
 }
 
 SwitchingContext Coordinator::make_switching_context(Now now) const {

@@ -87,6 +87,7 @@ class Coordinator {
   const ControlMonitor& get_control_monitor() const;
   const FrequencyMonitor& get_frequency_monitor() const;
   const wire::SwitchingState& get_switching_state() const;
+  IslandMap get_islands(Now now) const;
   SwitchingContext make_switching_context(Now now) const;
 
   /// The newest table in the order that is active now. Empty before the first table.

@@ -4,6 +4,7 @@
 
 #include "common/core/error.hpp"
 #include "common/protocol/table_limits.hpp"
+#include "coordinator/node/island_finder.hpp"
 #include "coordinator/node/settings.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/attribution.hpp"
@@ -87,6 +88,7 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
                                .is_stuck = (status.alarms & wire::RELAY_ALARM_BREAKER_STUCK) != 0});
     context.feeders.back().is_unobserved =
         (status.alarms & wire::RELAY_ALARM_BREAKER_UNOBSERVED) != 0;
+    context.feeders.back().is_dead = context.islands.is_dead((*context.grid)[feeder].bus);
     if (status.breaker.operation_count > 0) {
       add_last_opening(feeder, status, state, context);
     }
@@ -117,6 +119,9 @@ void add_unit_trips(const stored::Incident& incident, SwitchingContext& context)
     context.last_incident =
         std::max(context.last_incident, std::optional(to_grid_time(loss.reported_ns())));
     context.last_unit_trip = std::max(context.last_unit_trip, to_grid_time(loss.reported_ns()));
+    IslandMap& map = context.islands;
+    GridIsland& island = map.islands[map.get_index(context.grid->units.at(loss.unit()).bus)];
+    island.last_unit_trip = std::max(island.last_unit_trip, to_grid_time(loss.reported_ns()));
   }
 }
 
@@ -282,8 +287,18 @@ void Observations::follow_tables(std::vector<ModelJob>& jobs) {
   }
 }
 
+void Observations::follow_islands(GridTime now) {
+  const IslandMap map = get_islands(now);
+  division_time_ = map.is_divided() ? now : division_time_;
+  for (std::size_t index = 0; index < config.grid->feeders.size(); ++index) {
+    fleet.set_isolation(to_id<FeederId>(index),
+                        map.get_island(config.grid->feeders[index].bus).is_isolated);
+  }
+}
+
 void Observations::validate_loads(GridTime now) {
   load_validation_time_ = now;
+  follow_islands(now);
   if (replica.is_loaded() && fleet.is_current(now)) {
     load_validator_.validate_loads(now, get_state().tables, units.get_state(), fleet);
   }
@@ -308,7 +323,9 @@ void Observations::advance_time(Now now, CoordinatorOutput& output) {
   follow_tables(output.model_jobs);
   if (replica.has_lease(now)) {
     const auto is_open = [this](FeederId id) { return fleet[id].breaker.is_open; };
-    if (TripJob trip = trips.poll_trip(now.grid, is_open)) {
+    // The fit assumes that all machines share one frequency.
+    if (TripJob trip = trips.poll_trip(now.grid, is_open);
+        trip && now.grid - division_time_ > max_telemetry_age) {
       output.trip_jobs.push_back(std::move(trip));
     }
   }
@@ -357,6 +374,19 @@ std::optional<CoverageInputs> Observations::find_coverage_inputs(GridTime now) c
                               get_state().tables.get_current_ranking(now));
 }
 
+IslandMap Observations::get_islands(GridTime now) const {
+  stored::Settings settings;
+  *settings.mutable_marked_lines() = get_state().settings.marked_lines();
+  *settings.mutable_open_lines() = get_state().settings.open_lines();
+  // A view needs no store, so telemetry that this node has received replaces the stored status.
+  if (open_lines_time != GridTime() && open_lines_time >= units.get_state().measured_time) {
+    *settings.mutable_open_lines() = get_line_names(*config.grid, open_lines);
+    settings.mutable_open_lines()->MergeFrom(get_state().settings.device_open_lines());
+  }
+  return find_islands(*config.grid, now, buses, list_out_of_service_lines(*config.grid, settings),
+                      units.get_state());
+}
+
 SwitchingContext Observations::make_switching_context(GridTime now) const {
   SwitchingContext context{.grid = config.grid, .options = config.options, .now = now};
   context.is_clock_trusted = servers.may_plan_tables;
@@ -368,24 +398,19 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   frequency.get_fall_detector().describe_falls(context);
   context.is_store_rolled_back = get_state().is_rolled_back();
   context.loss_mark = get_state().loss_mark;
+  context.islands = get_islands(now);
   add_feeders(fleet, get_state(), context);
   for (const stored::Incident* incident : list_stored_incidents(get_state())) {
     add_unit_trips(*incident, context);
   }
   add_unit_trips(incidents.get_current_incident().value_or(stored::Incident()), context);
   attribute_openings(switching, context);
-  const UnitState& unit_state = units.get_state();
-  context.telemetry_time = unit_state.measured_time;
+  context.telemetry_time = units.get_state().measured_time;
   context.max_telemetry_age = units.get_max_age();
-  for (std::size_t unit = 0; unit < unit_state.output_mw.size(); ++unit) {
-    if (unit_state.is_online(unit)) {
-      // Solar and wind cannot be dispatched above their output.
-      const bool is_dispatchable = config.grid->units[unit].kind != UnitKind::inverter;
-      context.online_capacity_mw +=
-          is_dispatchable ? config.grid->units[unit].max_mw : unit_state.output_mw[unit];
-      context.kinetic_energy_mw_s += config.grid->units[unit].get_kinetic_energy_mw_s();
-      context.generation_mw += unit_state.output_mw[unit];
-    }
+  for (const GridIsland& island : context.islands.islands) {
+    context.online_capacity_mw += island.online_capacity_mw;
+    context.kinetic_energy_mw_s += island.kinetic_energy_mw_s;
+    context.generation_mw += island.generation_mw;
   }
   return context;
 }

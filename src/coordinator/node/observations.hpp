@@ -6,6 +6,7 @@
 #include "coordinator/inertia/trip_recorder.hpp"
 #include "coordinator/node/alarm_monitor.hpp"
 #include "coordinator/node/control_monitor.hpp"
+#include "coordinator/node/bus_monitor.hpp"
 #include "coordinator/node/coverage_monitor.hpp"
 #include "coordinator/node/device_monitor.hpp"
 #include "coordinator/node/driver.hpp"
@@ -73,6 +74,7 @@ struct Observations {
   }
   const CommittedState& get_state() const { return replica.get_state(); }
   const std::string& get_storage_error() const;
+  IslandMap get_islands(GridTime now) const;
   SwitchingContext make_switching_context(GridTime now) const;
   /// Empty before the first table.
   std::optional<CoverageInputs> find_coverage_inputs(GridTime now) const;
@@ -91,6 +93,7 @@ struct Observations {
   LineIndexes open_lines;  ///< In the newest telemetry that this node has received.
   GridTime open_lines_time;
   FrequencyMonitor frequency;
+  BusMonitor buses{config.grid->buses.size(), config.server_counts.concentrator_count};
   ModelLibrary models;
   CoverageMonitor coverage;
   IncidentRecorder incidents;
@@ -103,10 +106,12 @@ struct Observations {
  private:
   void parse_switching();
   void follow_tables(std::vector<ModelJob>& jobs);
+  void follow_islands(GridTime now);
 
   TelemetryAssembler telemetry_assembler_;
   LoadValidator load_validator_;
   GridTime load_validation_time_;
+  GridTime division_time_;  ///< When the grid was last seen divided.
   std::uint64_t modelled_version_ = 0;
   std::string switching_bytes_;
   std::vector<GridTime> request_times_;  ///< Those with which `switching_bytes_` was parsed.

@@ -42,7 +42,8 @@ std::optional<GridTime> find_last_automatic_opening(const OrderTimes& order_time
                                                     const SwitchingContext& context) {
   std::optional<GridTime> last_unordered;
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
-    if (may_be_automatic(context.feeders[index]) && !order_times.contains(index)) {
+    if (may_be_automatic(context.feeders[index]) && !order_times.contains(index) &&
+        context.has_feeder(to_id<FeederId>(index))) {
       last_unordered = std::max(last_unordered, std::optional(context.feeders[index].opening_time));
     }
   }
@@ -113,7 +114,7 @@ void attribute_openings(const wire::SwitchingState& state, SwitchingContext& con
   OrderTimes order_times;
   for (const wire::BreakerOrder& order : state.orders()) {
     SwitchingFeeder& feeder = context.feeders[order.target().feeder()];
-    if (matches_order(order, feeder)) {
+    if (matches_order(order, feeder) && context.has_feeder(FeederId{order.target().feeder()})) {
       order_times[order.target().feeder()] = to_grid_time(order.started_ns());
       // Without a time, a crew may have opened the breaker long after the order expired.
       feeder.is_presumed_shed = feeder.is_opening_timed;
@@ -125,7 +126,8 @@ void attribute_openings(const wire::SwitchingState& state, SwitchingContext& con
   for (const FeederId feeder : list_unconfirmed_openings(context, state)) {
     const GridTime check_time = find_field_check_time(state, (*context.grid)[feeder].substation);
     const auto later_fall = std::ranges::lower_bound(context.fall_times, check_time);
-    if (later_fall != context.fall_times.begin() && context[feeder].read_time < later_fall[-1]) {
+    if (later_fall != context.fall_times.begin() && context[feeder].read_time < later_fall[-1] &&
+        context.has_feeder(feeder)) {
       context.last_automatic_opening =
           std::max(context.last_automatic_opening, std::optional(later_fall[-1]));
     }

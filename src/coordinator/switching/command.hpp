@@ -19,13 +19,20 @@ struct CommandOrigin {
   GridTime issue_time;  ///< Of the first attempt. A failover can delay a command for seconds.
 };
 
-/// With neither field set, restores every shed feeder.
+/// With no field set, restores every shed feeder. Each field narrows that.
 struct RestoreCommand {
   std::optional<double> mw;
   std::vector<FeederId> feeders;
+  std::vector<BusId> buses;         ///< Ascending.
+  std::optional<BusId> island_bus;  ///< Any bus of the island.
 };
 
-/// Ends the running restore or manual shed.
+/// Opens the feeders of dead buses, so that those can be energized without their load.
+struct DeadAreaCommand {
+  std::vector<BusId> buses;  ///< Ascending. If empty, every bus of an isolated dead island.
+};
+
+/// Ends every running program.
 struct AbortCommand {
   bool keeps_restore = false;  ///< The leader sets it if the restore was issued later.
 };
@@ -52,7 +59,7 @@ struct FieldCheckCommand {
   std::string note;
 };
 
-using SwitchingCommand =
-    std::variant<RestoreCommand, AbortCommand, ManualShedCommand, TagCommand, FieldCheckCommand>;
+using SwitchingCommand = std::variant<RestoreCommand, AbortCommand, ManualShedCommand, TagCommand,
+                                      FieldCheckCommand, DeadAreaCommand>;
 
 }  // namespace zomara

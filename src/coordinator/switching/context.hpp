@@ -9,6 +9,7 @@
 #include "common/core/process_bus.hpp"
 #include "common/core/time.hpp"
 #include "common/protocol/field.pb.h"
+#include "coordinator/switching/island_map.hpp"
 
 namespace zomara {
 
@@ -43,6 +44,7 @@ struct SwitchingFeeder {
   bool is_presumed_shed = false;  ///< The cause is unknown, and `attribute_openings` explains it.
   bool is_stuck = false;          ///< The relay reports that the breaker ignored a command.
   bool is_unobserved = false;     ///< The relay reports its bit of `Sample::unobserved_breakers`.
+  bool is_dead = false;           ///< Its bus has no voltage.
 };
 
 /// The inputs of every switching decision, at one instant.
@@ -79,7 +81,13 @@ struct SwitchingContext {
   std::vector<GridTime> fall_times;         ///< Ascending, from 30 s before `last_fall`.
   GridTime last_swing;                      ///< The newest fall, also of a recurring swing.
 
+  IslandMap islands;
+  /// If set, `ranking` and the measurements above are those of this entry of `islands` alone.
+  std::optional<std::size_t> island_index;
+
   const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }
+  bool has_bus(BusId bus) const { return !island_index || islands.get_index(bus) == *island_index; }
+  bool has_feeder(FeederId id) const { return !island_index || has_bus((*grid)[id].bus); }
 };
 
 }  // namespace zomara

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/interlocks.hpp"
 #include "coordinator/switching/result.hpp"
 
 namespace zomara {
@@ -19,7 +20,8 @@ constexpr std::array<std::string_view, restore_exclusion_names.size()> exclusion
     "opened for an unknown cause",
     "is in shadow mode",
     "may have been operated on site",
-    "is no longer sheddable"};
+    "is no longer sheddable",
+    "has not had voltage for the whole hold time"};
 
 }  // namespace
 
@@ -37,6 +39,10 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
   }
   if (feeder.is_shadowed) {
     return RestoreExclusion::shadowed;
+  }
+  if (const GridTime dead_time = context.islands.get_dead_time((*context.grid)[id].bus);
+      dead_time != GridTime() && context.now - dead_time < steady_hold_time) {
+    return RestoreExclusion::no_supply;
   }
   if (!feeder.is_known || !feeder.is_relay_reachable) {
     return RestoreExclusion::relay_unreachable;

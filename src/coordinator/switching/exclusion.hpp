@@ -23,12 +23,13 @@ enum class RestoreExclusion : std::uint8_t {
   shadowed,       ///< Its relay is in shadow mode, and refuses every order.
   unobserved,     ///< It may have been closed and opened locally. It can be restored by name.
   unsheddable,    ///< It was shed before `sheddable` became false, which removes its close coil.
+  no_supply,      ///< Its bus is dead, or was within `steady_hold_time`.
 };
 
 /// Indexed by `RestoreExclusion`.
-inline constexpr std::array<std::string_view, 8> restore_exclusion_names = {
-    "none",          "tagged",   "opened_externally", "relay_unreachable",
-    "cause_unknown", "shadowed", "unobserved",        "unsheddable"};
+inline constexpr std::array<std::string_view, 9> restore_exclusion_names = {
+    "none",     "tagged",     "opened_externally", "relay_unreachable", "cause_unknown",
+    "shadowed", "unobserved", "unsheddable",       "no_supply"};
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
                                 const wire::SwitchingState& state);
@@ -36,7 +37,8 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
 constexpr bool is_closing_forbidden(RestoreExclusion exclusion) {
   return exclusion == RestoreExclusion::tagged ||
          exclusion == RestoreExclusion::opened_externally ||
-         exclusion == RestoreExclusion::unsheddable || exclusion == RestoreExclusion::shadowed;
+         exclusion == RestoreExclusion::unsheddable || exclusion == RestoreExclusion::shadowed ||
+         exclusion == RestoreExclusion::no_supply;
 }
 
 /// True if the feeder may be ordered closed now. `is_named` means that an operator has named it.

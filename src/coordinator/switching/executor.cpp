@@ -5,6 +5,7 @@
 
 #include "coordinator/switching/attribution.hpp"
 #include "coordinator/switching/exclusion.hpp"
+#include "coordinator/switching/island_contexts.hpp"
 #include "coordinator/switching/order.hpp"
 #include "coordinator/switching/program.hpp"
 
@@ -34,13 +35,18 @@ std::int64_t compute_expiry_ns(const SwitchingContext& context) {
   return to_nanoseconds(context.now + context.commit_latency + attempt_timeout);
 }
 
+/// `context` is that of the order's island.
 bool is_permitted(const wire::BreakerOrder& order, const SwitchingContext& context,
                   const wire::SwitchingState& state) {
   const FeederId feeder{order.target().feeder()};
   if (!order.is_close()) {
-    return !is_incident_in_progress(context) && !context[feeder].is_blocked;
+    return !context[feeder].is_blocked &&
+           (order.requires_dead_bus() ? context[feeder].is_dead
+                                      : !is_incident_in_progress(context));
   }
+  // A split can remove machines from the island without any excursion.
   return get_steady_duration(context) >= steady_hold_time &&
+         context.kinetic_energy_mw_s >= order.kinetic_energy_mw_s() &&
          context.last_unit_trip <= to_grid_time(order.started_ns()) &&
          !context.is_store_rolled_back &&
          may_close_feeder(feeder, order.named_ns() != 0, context, state);
@@ -131,13 +137,19 @@ wire::BreakerOrder& add_order(std::uint64_t program_id, FeederId feeder,
 std::optional<Interlock> start_closing_step(const ClosingStep& step,
                                             const SwitchingContext& context,
                                             wire::SwitchingState& state) {
-  if (std::optional<Interlock> failed = find_failed_interlock(context, state, step.feeders)) {
-    return failed;
+  IslandContexts contexts(context, state);
+  for (const SwitchingContext* island : contexts.list_contexts(step.feeders)) {
+    std::vector<FeederId> feeders = step.feeders;
+    std::erase_if(feeders, [&](FeederId feeder) { return !island->has_feeder(feeder); });
+    if (std::optional<Interlock> failed = find_failed_interlock(*island, state, feeders)) {
+      return failed;
+    }
   }
   record_log_confirmation(context, state);
   for (const FeederId feeder : step.feeders) {
     wire::BreakerOrder& order = add_order(step.program_id, feeder, context, state);
     order.set_is_close(true);
+    order.set_kinetic_energy_mw_s(contexts.get_context(feeder).kinetic_energy_mw_s);
     order.mutable_request_ids()->Add(step.request_ids.begin(), step.request_ids.end());
     order.set_named_ns(to_nanoseconds(step.named_time));
   }
@@ -151,14 +163,26 @@ void start_opening_step(std::uint64_t program_id, const std::vector<FeederId>& f
   }
 }
 
+void start_dead_bus_step(std::uint64_t program_id, const std::vector<FeederId>& feeders,
+                         const SwitchingContext& context, wire::SwitchingState& state) {
+  for (const FeederId feeder : feeders) {
+    add_order(program_id, feeder, context, state).set_requires_dead_bus(true);
+  }
+}
+
 std::vector<wire::BreakerOrder> advance_orders(const SwitchingContext& context,
                                                wire::SwitchingState& state) {
   std::vector<wire::BreakerOrder> obeyed_orders;
+  // The contexts attribute openings to the orders, which the loop below takes out of `state`.
+  IslandContexts contexts(context, state);
+  for (const wire::BreakerOrder& order : state.orders()) {
+    contexts.get_context(FeederId{order.target().feeder()});
+  }
   for (wire::BreakerOrder& order : std::exchange(*state.mutable_orders(), {})) {
     wire::SwitchingProgram* program = find_program(state, order.program_id());
     const FeederId feeder{order.target().feeder()};
     const bool was_in_step = is_in_step(order);
-    const OrderEvent event = find_event(order, program, context, state);
+    const OrderEvent event = find_event(order, program, contexts.get_context(feeder), state);
     if (apply_event(event, context, order)) {
       *state.add_orders() = order;
     }
@@ -186,11 +210,12 @@ std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& sta
   if (state.loss_mark() != context.loss_mark) {
     return messages;
   }
+  IslandContexts contexts(context, state);
   for (const wire::BreakerOrder& order : state.orders()) {
     const GridTime expiry = std::min(to_grid_time(order.expiry_ns()), context.now + order_lifetime);
     if (order.phase() != wire::ORDER_ACTIVE || expiry <= context.now ||
         get_result(order, context, state) == OrderResult::obeyed ||
-        !is_permitted(order, context, state)) {
+        !is_permitted(order, contexts.get_context(FeederId{order.target().feeder()}), state)) {
       continue;
     }
     wire::SwitchOrder& message = messages.emplace_back();
@@ -199,6 +224,7 @@ std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& sta
     message.set_operation_count(order.target().operation_count());
     message.set_expiry_ns(to_nanoseconds(expiry));
     message.set_named_ns(order.named_ns());
+    message.set_requires_dead_bus(order.requires_dead_bus());
     message.set_is_cause_unconfirmed(order.is_close() && order.named_ns() == 0 &&
                                      context.feeders[message.feeder()].cause ==
                                          wire::CAUSE_UNKNOWN);

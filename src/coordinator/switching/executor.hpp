@@ -20,7 +20,7 @@ struct ClosingStep {
   GridTime named_time;
 };
 
-/// Requires `!has_step(state)`. Returns the interlock that refuses the step, if one does.
+/// Requires `!has_step(state)`. Returns the interlock that refuses the step in any of its islands.
 std::optional<Interlock> start_closing_step(const ClosingStep& step,
                                             const SwitchingContext& context,
                                             wire::SwitchingState& state);
@@ -28,6 +28,10 @@ std::optional<Interlock> start_closing_step(const ClosingStep& step,
 /// Requires `!has_step(state)`.
 void start_opening_step(std::uint64_t program_id, const std::vector<FeederId>& feeders,
                         const SwitchingContext& context, wire::SwitchingState& state);
+
+/// Requires `!has_step(state)`. Each opening is ordered, and obeyed, only while its bus is dead.
+void start_dead_bus_step(std::uint64_t program_id, const std::vector<FeederId>& feeders,
+                         const SwitchingContext& context, wire::SwitchingState& state);
 
 /// Makes at most one transition of each order, and records failures in its program. Returns the
 /// orders that have now been obeyed, each exactly once.

@@ -32,6 +32,14 @@ constexpr Duration max_pickup_fall_time = 3s;
 /// Relays shed nothing for a step of this size.
 constexpr double max_load_switching_mw = 5;
 
+/// Returns the largest step that keeps frequency above `minimum_hz`. The rate of its fall declines
+/// to zero over `max_pickup_fall_time`, so the dip is the initial rate for half of that time.
+double compute_max_pickup_mw(const SwitchingContext& context) {
+  const SystemOptions& options = context.options;
+  return 2 * context.kinetic_energy_mw_s * (1 - options.minimum_hz / options.nominal_hz) /
+         (to_seconds(max_pickup_fall_time) / 2);
+}
+
 /// Names the substations in which no relay reads one of `interlock.feeders`.
 void add_unreachable_substations(const SwitchingContext& context, Interlock& interlock) {
   std::set<SubstationId> substations;
@@ -78,7 +86,9 @@ bool exceeds_pickups(const FrequencyFall& fall, const SwitchingContext& context,
   for (const wire::RecentPickup& pickup : state.recent_pickups()) {
     const double elapsed_share =
         to_seconds(fall.time - to_grid_time(pickup.time_ns())) / to_seconds(max_pickup_fall_time);
-    deficit_mw += pickup.pickup_mw() * std::clamp(1.5 * (1 - elapsed_share), 0.0, 1.0);
+    if (is_in_island(pickup, context)) {
+      deficit_mw += pickup.pickup_mw() * std::clamp(1.5 * (1 - elapsed_share), 0.0, 1.0);
+    }
   }
   return 2 * context.kinetic_energy_mw_s * (fall.rate_per_s - min_fall_rate_per_s) > deficit_mw;
 }
@@ -128,6 +138,10 @@ Duration get_steady_duration(const SwitchingContext& context) {
 
 Interlock check_frequency_steady(const SwitchingContext& context) {
   Interlock interlock{.name = "frequency_steady", .refusal_reason = "frequency_not_steady"};
+  if (context.island_index && context.islands.islands[*context.island_index].is_dead) {
+    interlock.message = "The substations have no voltage.";
+    return interlock;
+  }
   if (!context.steady_since) {
     interlock.message = "No current frequency measurement is available.";
     return interlock;
@@ -152,6 +166,9 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
   std::size_t unlogged_count = 0;
   bool uses_field_check = false;
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
+    if (!context.has_feeder(to_id<FeederId>(index))) {
+      continue;
+    }
     const SwitchingFeeder& feeder = context.feeders[index];
     // An unreachable relay can follow a late round, of which its own opening may be the only trace.
     const bool is_reading_final =
@@ -202,7 +219,7 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
 }
 
 void record_log_confirmation(const SwitchingContext& context, wire::SwitchingState& state) {
-  if (check_log_complete(context, state).is_satisfied) {
+  if (!context.island_index && check_log_complete(context, state).is_satisfied) {
     const GridTime oldest_read_time =
         std::ranges::min(context.feeders, {}, &SwitchingFeeder::read_time).read_time;
     state.set_log_confirmed_ns(
@@ -238,10 +255,15 @@ bool is_in_telemetry(const wire::RecentPickup& pickup, const SwitchingContext& c
   return context.telemetry_time >= to_grid_time(pickup.time_ns()) + telemetry_settling_time;
 }
 
+bool is_in_island(const wire::RecentPickup& pickup, const SwitchingContext& context) {
+  return !pickup.has_feeder() || context.has_feeder(FeederId{pickup.feeder()});
+}
+
 double get_headroom_mw(const SwitchingContext& context, const wire::SwitchingState& state) {
   double load_mw = context.generation_mw;
   for (const wire::RecentPickup& pickup : state.recent_pickups()) {
-    load_mw += is_in_telemetry(pickup, context) ? 0 : pickup.pickup_mw();
+    load_mw +=
+        is_in_telemetry(pickup, context) || !is_in_island(pickup, context) ? 0 : pickup.pickup_mw();
   }
   return std::max(0.0, context.online_capacity_mw - load_mw - get_spinning_reserve_mw(context));
 }
@@ -250,6 +272,14 @@ Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingS
                          double load_mw) {
   const double headroom_mw = get_headroom_mw(context, state);
   const double pickup_mw = get_pickup_mw(load_mw);
+  if (const double max_mw = compute_max_pickup_mw(context);
+      max_mw < pickup_mw && pickup_mw <= headroom_mw) {
+    return {.name = "headroom",
+            .refusal_reason = "no_headroom",
+            .message = fmt::format("The inertia of the running units carries a step of {:.1f} MW; "
+                                   "the next feeder needs {:.1f} MW with cold-load pickup.",
+                                   max_mw, pickup_mw)};
+  }
   return {.name = "headroom",
           .refusal_reason = "no_headroom",
           .is_satisfied = pickup_mw <= headroom_mw,

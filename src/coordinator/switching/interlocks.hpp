@@ -49,7 +49,8 @@ Interlock check_tags_intact(const SwitchingContext& context);
 /// Unit outputs are recent enough to compute the headroom.
 Interlock check_telemetry_fresh(const SwitchingContext& context);
 
-/// Generation can pick up a feeder that carried `load_mw` and still keep the spinning reserve.
+/// Generation can pick up a feeder that carried `load_mw` in one step, and still keep the spinning
+/// reserve.
 Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
                          double load_mw);
 
@@ -71,6 +72,8 @@ double get_spinning_reserve_mw(const SwitchingContext& context);
 
 /// True once the filtered unit outputs include `pickup`.
 bool is_in_telemetry(const wire::RecentPickup& pickup, const SwitchingContext& context);
+
+bool is_in_island(const wire::RecentPickup& pickup, const SwitchingContext& context);
 
 /// Returns the online capacity above generation, recent restore steps and the spinning reserve.
 double get_headroom_mw(const SwitchingContext& context, const wire::SwitchingState& state);

@@ -40,6 +40,9 @@ wire::SwitchingProgram* find_program(wire::SwitchingState& state, std::uint64_t 
   if (state.has_restore() && state.restore().id() == id) {
     return state.mutable_restore();
   }
+  if (state.has_dead_area_opening() && state.dead_area_opening().id() == id) {
+    return state.mutable_dead_area_opening();
+  }
   return state.has_manual_shed() && state.manual_shed().id() == id ? state.mutable_manual_shed()
                                                                    : nullptr;
 }

@@ -11,6 +11,7 @@
 #include "coordinator/switching/executor.hpp"
 #include "coordinator/switching/order.hpp"
 #include "coordinator/switching/repeated_field.hpp"
+#include "coordinator/switching/restore_islands.hpp"
 #include "coordinator/switching/restore_refusal.hpp"
 #include "coordinator/switching/restore_request.hpp"
 #include "coordinator/switching/restore_steps.hpp"
@@ -35,9 +36,9 @@ wire::SwitchingProgram make_restore(const RestoreCommand& command, const Command
   plan.set_issued_ns(to_nanoseconds(origin.issue_time));
   plan.set_steady_until_ns(program.started_ns());
   plan.set_has_named_feeders(!command.feeders.empty());
-  const std::set<FeederId> named(command.feeders.begin(), command.feeders.end());
+  const std::vector<FeederId> requested = list_requested_feeders(command, context);
   const auto add_if_requested = [&](const wire::SwitchTarget& target) {
-    if (named.empty() || named.contains(FeederId{target.feeder()})) {
+    if (std::ranges::binary_search(requested, FeederId{target.feeder()})) {
       wire::ScopeEntry& entry = *plan.add_scope();
       *entry.mutable_target() = target;
       entry.set_request_id(program.id());
@@ -56,41 +57,39 @@ wire::SwitchingProgram make_restore(const RestoreCommand& command, const Command
   return program;
 }
 
-/// Adds the openings of `program` to the running restore, if both come from the same command.
-SwitchingResult join_restore(const wire::SwitchingProgram& program, GridTime issue_time,
-                             const SwitchingContext& context, wire::SwitchingState& state) {
+/// Adds the openings of `program` to the running restore, if both come from the same command or
+/// both restore all of some area. `is_selective` means that the command limits its area.
+SwitchingResult join_restore(const wire::SwitchingProgram& program, bool is_selective,
+                             GridTime issue_time, const SwitchingContext& context,
+                             wire::SwitchingState& state) {
   const wire::SwitchingProgram& current = state.restore();
   const bool is_named = program.restore_plan().has_named_feeders();
   if (current.requested_mw() != program.requested_mw() ||
       current.restore_plan().has_named_feeders() != is_named ||
-      (is_named && list_outstanding_feeders(current, context, state).all !=
-                       list_outstanding_feeders(program, context, state).all)) {
+      ((is_named || (is_selective && program.has_requested_mw())) &&
+       list_outstanding_feeders(current, context, state).all !=
+           list_outstanding_feeders(program, context, state).all)) {
     return make_refusal("restore_in_progress", "A different restore has not ended.");
   }
+  wire::RestorePlan& plan = *state.mutable_restore()->mutable_restore_plan();
   std::set<std::pair<std::uint32_t, std::uint32_t>> openings;
   for (const wire::ScopeEntry& entry : current.restore_plan().scope()) {
     openings.emplace(entry.target().feeder(), entry.target().operation_count());
   }
   for (const wire::ScopeEntry& entry : program.restore_plan().scope()) {
     if (openings.emplace(entry.target().feeder(), entry.target().operation_count()).second) {
-      *state.mutable_restore()->mutable_restore_plan()->add_scope() = entry;
+      wire::ScopeEntry& added = *plan.add_scope() = entry;
+      added.set_joined_ns(context.islands.is_divided() ? to_nanoseconds(context.now) : 0);
     }
   }
+  plan.set_omission_reason(program.restore_plan().omission_reason());
+  plan.set_omission_message(program.restore_plan().omission_message());
   return add_request(issue_time, context.now, state);
 }
 
-/// Compares with the start of `program`, not with the hold time, so that an incident also stops a
-/// restore if no leader could commit the stop until long afterward.
-bool has_stayed_steady(const wire::SwitchingProgram& program, const SwitchingContext& context) {
-  const GridTime start = to_grid_time(program.started_ns());
-  // A trip refuses no restore that meets its interlocks, but ends one that has closed a breaker.
-  const bool has_unit_tripped = program.switched_count() > 0 && context.last_unit_trip > start;
-  return get_steady_duration(context) > 0s && context.last_automatic_opening < start &&
-         !has_unit_tripped &&
-         context.steady_since < to_grid_time(program.restore_plan().steady_until_ns());
-}
-
-void record_pickup(double pickup_mw, const SwitchingContext& context, wire::SwitchingState& state) {
+/// `feeder` is any feeder of the island that has picked up the load.
+void record_pickup(double pickup_mw, std::uint32_t feeder, const SwitchingContext& context,
+                   wire::SwitchingState& state) {
   auto& pickups = *state.mutable_recent_pickups();
   while (!pickups.empty() && is_in_telemetry(pickups[0], context)) {
     pickups.erase(pickups.begin());
@@ -98,6 +97,9 @@ void record_pickup(double pickup_mw, const SwitchingContext& context, wire::Swit
   wire::RecentPickup& pickup = *pickups.Add();
   pickup.set_time_ns(to_nanoseconds(context.now));
   pickup.set_pickup_mw(pickup_mw);
+  if (context.islands.is_divided()) {
+    pickup.set_feeder(feeder);
+  }
 }
 
 /// Lets the restore try its failed breakers again in their order, if the closing of `feeder`
@@ -144,9 +146,12 @@ void record_closings(const std::vector<wire::BreakerOrder>& obeyed_orders,
                       closings[target.feeder()] = {target, true};
                       return true;
                     });
-  double pickup_mw = 0;
+  std::map<std::size_t, wire::RecentPickup> island_pickups;
   for (const auto& [feeder, closing] : closings) {
-    pickup_mw += get_pickup_mw(closing.target.load_mw());
+    wire::RecentPickup& pickup =
+        island_pickups[context.islands.get_index(context.grid->feeders[feeder].bus)];
+    pickup.set_feeder(feeder);
+    pickup.set_pickup_mw(pickup.pickup_mw() + get_pickup_mw(closing.target.load_mw()));
     if (closing.is_in_restore) {
       reset_failures(FeederId{feeder}, context, program);
       count_operation(closing.target, program);
@@ -154,17 +159,16 @@ void record_closings(const std::vector<wire::BreakerOrder>& obeyed_orders,
       fulfil_request(program.id(), state);
     }
   }
-  if (!closings.empty()) {
+  for (const auto& [island, pickup] : island_pickups) {
     state.set_last_closing_ns(to_nanoseconds(context.now));
-    record_pickup(pickup_mw, context, state);
+    record_pickup(pickup.pickup_mw(), pickup.feeder(), context, state);
   }
 }
 
 /// Returns why the running restore must stop, or an empty string.
-std::string_view find_stop_reason(const SwitchingContext& context,
-                                  const wire::SwitchingState& state) {
+std::string_view find_stop_reason(const SwitchingContext& context, wire::SwitchingState& state) {
   const wire::SwitchingProgram& program = state.restore();
-  if (context.steady_since && !has_stayed_steady(program, context)) {
+  if (omit_disturbed_islands(context, state)) {
     return check_frequency_steady(context).refusal_reason;
   }
   if (list_waiting_requests(state).empty() &&
@@ -182,17 +186,21 @@ std::string_view find_stop_reason(const SwitchingContext& context,
 SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin& origin,
                               const SwitchingContext& context, wire::SwitchingState& state) {
   wire::SwitchingProgram program = make_restore(command, origin, context, state);
+  if (auto refusal = omit_refused_islands(command, context, state, program)) {
+    return *refusal;
+  }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   const double next_load_mw =
       feeders.available.empty() ? 0 : context[feeders.available.front()].load_mw;
-  if (auto refusal = find_interlock_refusal(next_load_mw, context, state)) {
-    return *refusal;
-  }
-  if (auto refusal = find_exclusion_refusal(command.feeders, context, state)) {
+  const bool is_selective = !command.buses.empty() || command.island_bus;
+  if (auto refusal = find_exclusion_refusal(is_selective && program.restore_plan().scope().empty()
+                                                ? list_requested_feeders(command, context)
+                                                : command.feeders,
+                                            context, state)) {
     return *refusal;
   }
   if (is_running(state.restore()) && !has_spent_amount(state.restore(), context, state)) {
-    return join_restore(program, origin.issue_time, context, state);
+    return join_restore(program, is_selective, origin.issue_time, context, state);
   }
   const auto is_seen = [&](const auto& entry) { return is_still_open(entry.target(), context); };
   if (feeders.all.empty() && std::ranges::all_of(program.restore_plan().scope(), is_seen)) {
@@ -235,27 +243,49 @@ void advance_restore(const std::vector<wire::BreakerOrder>& obeyed_orders,
 }
 
 void plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
-  if (!is_running(state.restore()) || has_step(state) || find_restore_wait(context, state)) {
+  if (!is_running(state.restore()) || has_step(state)) {
     return;
   }
   wire::SwitchingProgram& program = *state.mutable_restore();
   wire::RestorePlan& plan = *program.mutable_restore_plan();
-  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
-  const ClosingStep step{
-      .program_id = program.id(),
-      .feeders = select_restore_step(feeders, context, state),
-      .request_ids = list_waiting_requests(state),
-      .named_time = plan.has_named_feeders() ? get_issue_time(program, state) : GridTime()};
-  if (step.feeders.empty()) {
-    return end_restore(ProgramEvent::complete, {}, context, state);
+  IslandContexts contexts(context, state);
+  std::vector<const SwitchingContext*> islands =
+      contexts.list_contexts(list_scope_feeders(program));
+  // The islands take turns, so one with breakers that do not obey delays no other for long.
+  std::rotate(islands.begin(), islands.begin() + plan.step_count() % std::ssize(islands),
+              islands.end());
+  std::string stop_reason = plan.omission_reason();
+  bool is_waiting = false;
+  for (const SwitchingContext* island : islands) {
+    if (find_island_wait(*island, state)) {
+      is_waiting = true;
+      continue;
+    }
+    const OutstandingFeeders feeders = list_outstanding_feeders(program, *island, state);
+    const ClosingStep step{
+        .program_id = program.id(),
+        .feeders = select_restore_step(feeders, *island, state),
+        .request_ids = list_waiting_requests(state),
+        .named_time = plan.has_named_feeders() ? get_issue_time(program, state) : GridTime()};
+    if (step.feeders.empty()) {
+      continue;
+    }
+    if (const std::optional<Interlock> failed = start_closing_step(step, context, state)) {
+      stop_reason = failed->refusal_reason;
+      continue;
+    }
+    plan.set_step_count(plan.step_count() + 1);
+    plan.set_retry_count(plan.retry_count() +
+                         (feeders.available.empty() ? step.feeders.size() : 0));
+    // A restarted leader then needs no older frequency.
+    plan.set_steady_until_ns(
+        std::max(plan.steady_until_ns(), to_nanoseconds(context.now - max_trace_delay)));
+    return;
   }
-  if (const std::optional<Interlock> failed = start_closing_step(step, context, state)) {
-    return end_restore(ProgramEvent::stop, failed->refusal_reason, context, state);
+  if (!is_waiting) {
+    end_restore(stop_reason.empty() ? ProgramEvent::complete : ProgramEvent::stop, stop_reason,
+                context, state);
   }
-  plan.set_retry_count(plan.retry_count() + (feeders.available.empty() ? step.feeders.size() : 0));
-  // A restarted leader then needs no older frequency.
-  plan.set_steady_until_ns(
-      std::max(plan.steady_until_ns(), to_nanoseconds(context.now - max_trace_delay)));
 }
 
 }  // namespace zomara

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/restore_islands.hpp"
 #include "coordinator/switching/restore_scope.hpp"
 
 namespace zomara {
@@ -29,7 +30,7 @@ std::optional<SwitchingResult> find_exclusion_refusal(const std::vector<FeederId
                                                       const wire::SwitchingState& state) {
   for (const RestoreExclusion exclusion :
        {RestoreExclusion::tagged, RestoreExclusion::opened_externally,
-        RestoreExclusion::unsheddable, RestoreExclusion::shadowed,
+        RestoreExclusion::unsheddable, RestoreExclusion::shadowed, RestoreExclusion::no_supply,
         RestoreExclusion::relay_unreachable}) {
     std::vector<FeederId> excluded;
     std::copy_if(feeders.begin(), feeders.end(), std::back_inserter(excluded), [&](FeederId id) {
@@ -89,7 +90,9 @@ bool has_spent_amount(const wire::SwitchingProgram& program, const SwitchingCont
 
 std::string_view find_start_failure(const SwitchingContext& context,
                                     const wire::SwitchingState& state) {
-  if (const std::optional<Interlock> failed = find_failed_interlock(context, state)) {
+  IslandContexts contexts(context, state);
+  if (const std::optional<Interlock> failed =
+          find_failed_interlock(get_restore_context(contexts, state), state)) {
     return failed->refusal_reason;
   }
   const wire::SwitchingProgram& program = state.restore();
@@ -111,7 +114,9 @@ SwitchingResult refuse_ended_restore(const SwitchingContext& context,
   if (program.status() == wire::PROGRAM_COMPLETED) {
     return refuse_empty_restore(program, context, state);
   }
-  for (const Interlock& interlock : check_closing_interlocks(context, state, 0)) {
+  IslandContexts contexts(context, state);
+  for (const Interlock& interlock :
+       check_closing_interlocks(get_restore_context(contexts, state), state, 0)) {
     if (!interlock.is_satisfied && interlock.refusal_reason == program.stop_reason()) {
       return make_interlock_refusal(interlock);
     }

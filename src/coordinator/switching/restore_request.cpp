@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/switching/repeated_field.hpp"
+#include "coordinator/switching/restore_islands.hpp"
 #include "coordinator/switching/restore_refusal.hpp"
 #include "coordinator/switching/restore_steps.hpp"
 
@@ -58,13 +59,18 @@ void expire_request(wire::RestoreRequest& request, const SwitchingContext& conte
 SwitchingResult describe_start(const wire::RestoreRequest& request, const SwitchingContext& context,
                                const wire::SwitchingState& state) {
   const wire::SwitchingProgram& program = state.restore();
+  const std::string& refusal = program.restore_plan().omission_message();
+  const std::string omission =
+      refusal.empty() || program.id() != request.program_id() ? "" : " Not restored: " + refusal;
   if (program.id() != request.program_id() || !is_running(program)) {
-    return make_acceptance("Restore started. It has closed a breaker, and has since ended.");
+    return make_acceptance("Restore started. It has closed a breaker, and has since ended." +
+                           omission);
   }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   const std::size_t unavailable_count = feeders.all.size() - feeders.available.size();
+  IslandContexts contexts(context, state);
   return make_acceptance(fmt::format(
-      "Restore started{}. Feeders closed: {}, with {:.1f} MW. {} Headroom: {:.1f} MW.",
+      "Restore started{}. Feeders closed: {}, with {:.1f} MW. {} Headroom: {:.1f} MW.{}",
       program.has_requested_mw() ? fmt::format(" for up to {:g} MW", program.requested_mw()) : "",
       program.switched_count(), program.switched_mw(),
       feeders.all.empty()
@@ -72,12 +78,13 @@ SwitchingResult describe_start(const wire::RestoreRequest& request, const Switch
           : fmt::format(
                 "Still open: {}{}.", feeders.all.size(),
                 unavailable_count > 0 ? fmt::format(" ({} unavailable)", unavailable_count) : ""),
-      get_headroom_mw(context, state)));
+      get_headroom_mw(get_restore_context(contexts, state), state), omission));
 }
 
 std::optional<SwitchingResult> describe_countermand(const SwitchingContext& context,
                                                     const wire::SwitchingState& state) {
-  const Interlock log = check_log_complete(context, state);
+  IslandContexts contexts(context, state);
+  const Interlock log = check_log_complete(get_restore_context(contexts, state), state);
   if (log.is_satisfied) {
     return make_acceptance("A later command ended the restore before it closed a breaker.");
   }

@@ -10,6 +10,7 @@
 #include "common/protocol/table_limits.hpp"
 #include "coordinator/switching/interlocks.hpp"
 #include "coordinator/switching/order.hpp"
+#include "coordinator/switching/restore_islands.hpp"
 
 namespace zomara {
 namespace {
@@ -79,7 +80,9 @@ std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
                                   const wire::SwitchingState& state) {
   double remaining_mw = program.has_requested_mw() ? program.requested_mw() - program.switched_mw()
                                                    : std::numeric_limits<double>::infinity();
-  const double limit_mw = std::min(max_restore_step_mw, get_headroom_mw(context, state));
+  // In a small island, a step is no larger than the reserve that its governors hold.
+  const double limit_mw = std::min(
+      {max_restore_step_mw, get_headroom_mw(context, state), get_spinning_reserve_mw(context)});
   double step_mw = 0;
   std::vector<FeederId> step;
   for (const FeederId feeder : candidates) {
@@ -92,6 +95,15 @@ std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
     step.push_back(feeder);
   }
   return step;
+}
+
+GridTime find_last_closing_time(const SwitchingContext& context,
+                                const wire::SwitchingState& state) {
+  std::int64_t time_ns = context.island_index ? 0 : state.last_closing_ns();
+  for (const wire::RecentPickup& pickup : state.recent_pickups()) {
+    time_ns = is_in_island(pickup, context) ? std::max(time_ns, pickup.time_ns()) : time_ns;
+  }
+  return to_grid_time(time_ns);
 }
 
 /// A step follows `step_interval` and `reclose_dead_time`, once frequency is in the inner half of
@@ -108,7 +120,7 @@ std::optional<ProgramWait> find_settling_wait(const SwitchingContext& context,
                        fmt::format("Waiting for frequency to rise from {:.3f} to {:g} Hz.",
                                    context.frequency_hz, minimum_hz)};
   }
-  if (context.now < to_grid_time(state.last_closing_ns()) + step_interval) {
+  if (context.now < find_last_closing_time(context, state) + step_interval) {
     return ProgramWait{"step_interval",
                        fmt::format("Waiting {} s between steps.", step_interval / 1s)};
   }
@@ -159,6 +171,18 @@ bool has_headroom_beside(const std::vector<FeederId>& closing, const SwitchingCo
 
 std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
                                              const wire::SwitchingState& state) {
+  IslandContexts contexts(context, state);
+  for (const SwitchingContext* island :
+       contexts.list_contexts(list_scope_feeders(state.restore()))) {
+    if (std::optional<ProgramWait> wait = find_island_wait(*island, state)) {
+      return wait;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ProgramWait> find_island_wait(const SwitchingContext& context,
+                                            const wire::SwitchingState& state) {
   const wire::SwitchingProgram& program = state.restore();
   // Missing measurements only delay a step: a new leader may still be catching up.
   if (const std::optional<Interlock> failed = find_failed_interlock(context, state)) {
@@ -188,8 +212,11 @@ std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
                        "Waiting for the remaining feeders' relays to return.", feeders.all};
   }
   // Recent steps count twice in part, so the headroom may still grow.
-  if (!state.recent_pickups().empty() &&
-      !is_in_telemetry(*state.recent_pickups().rbegin(), context) &&
+  if (std::ranges::any_of(state.recent_pickups(),
+                          [&](const wire::RecentPickup& pickup) {
+                            return is_in_island(pickup, context) &&
+                                   !is_in_telemetry(pickup, context);
+                          }) &&
       find_failed_interlock(context, state, select_step(candidates, program, context, state))) {
     return ProgramWait{"telemetry", "Waiting for unit telemetry to show the remaining headroom."};
   }

@@ -11,7 +11,11 @@
 
 namespace zomara {
 
-/// Returns what keeps the running restore from its next step.
+/// Returns what keeps the running restore from its next step in the island of `context`.
+std::optional<ProgramWait> find_island_wait(const SwitchingContext& context,
+                                            const wire::SwitchingState& state);
+
+/// Returns the wait of the first island that has one.
 std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
                                              const wire::SwitchingState& state);
 

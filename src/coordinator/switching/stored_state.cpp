@@ -14,6 +14,8 @@ void validate_indexes(const wire::SwitchingState& state, const Grid& grid) {
   };
   validate_feeders(state.restore().failed_feeders(), grid);
   validate_feeders(state.manual_shed().failed_feeders(), grid);
+  validate_feeders(state.dead_area_opening().failed_feeders(), grid);
+  validate_feeders(state.dead_area_opening().dead_area_plan().feeders(), grid);
   for (const wire::ScopeEntry& entry : state.restore().restore_plan().scope()) {
     validate_feeder(entry.target());
   }
@@ -22,6 +24,9 @@ void validate_indexes(const wire::SwitchingState& state, const Grid& grid) {
   }
   for (const wire::BreakerOrder& order : state.orders()) {
     validate_feeder(order.target());
+  }
+  for (const wire::RecentPickup& pickup : state.recent_pickups()) {
+    validate_feeder(pickup);
   }
   for (const wire::DoNotCloseTag& tag : state.tags()) {
     validate_feeder(tag);

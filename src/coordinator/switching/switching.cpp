@@ -5,6 +5,7 @@
 
 #include "common/core/error.hpp"
 #include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/dead_area.hpp"
 #include "coordinator/switching/index_validation.hpp"
 #include "coordinator/switching/manual_shed.hpp"
 #include "coordinator/switching/restore.hpp"
@@ -25,6 +26,12 @@ void validate_note(const std::string& note) {
   }
 }
 
+void validate_buses(const std::vector<BusId>& buses, const Grid& grid) {
+  for (const BusId bus : buses) {
+    validate_index("substation", to_index(bus), grid.buses.size());
+  }
+}
+
 /// Each call throws `InputError` for a malformed command, before it changes `state`.
 struct CommandVisitor {
   const CommandOrigin& origin;
@@ -36,11 +43,24 @@ struct CommandVisitor {
       validate_mw(*command.mw);
     }
     validate_feeders(command.feeders, *context.grid);
+    validate_buses(command.buses, *context.grid);
+    if (command.island_bus) {
+      validate_buses({*command.island_bus}, *context.grid);
+    }
     return start_restore(command, origin, context, state);
+  }
+
+  SwitchingResult operator()(const DeadAreaCommand& command) const {
+    validate_buses(command.buses, *context.grid);
+    return start_dead_area_opening(command, origin.operator_name, context, state);
   }
 
   SwitchingResult operator()(const AbortCommand& command) const {
     std::string message = "No restore or manual shed is running.";
+    if (is_running(state.dead_area_opening())) {
+      apply_event(ProgramEvent::abort, *state.mutable_dead_area_opening(), state);
+      message = "Opening of dead feeders aborted.";
+    }
     if (is_running(state.manual_shed())) {
       apply_event(ProgramEvent::abort, *state.mutable_manual_shed(), state);
       message = "Manual shed aborted.";
@@ -99,6 +119,9 @@ void stop_rolled_back_programs(const SwitchingContext& context, wire::SwitchingS
   // The ids of one lost command can be ahead of the clock.
   skip_tag_ids(context.now + std::chrono::milliseconds(max_tag_count), state);
   end_restore(ProgramEvent::stop, "store_rolled_back", context, state);
+  if (is_running(state.dead_area_opening())) {
+    apply_event(ProgramEvent::stop, *state.mutable_dead_area_opening(), state, "store_rolled_back");
+  }
   if (is_running(state.manual_shed())) {
     apply_event(ProgramEvent::stop, *state.mutable_manual_shed(), state, "store_rolled_back");
   }
@@ -120,7 +143,7 @@ SwitchingResult apply_switching_command(const SwitchingCommand& command,
 
 bool is_switching_active(const wire::SwitchingState& state) {
   return is_running(state.restore()) || is_running(state.manual_shed()) ||
-         !state.requests().empty() ||
+         is_running(state.dead_area_opening()) || !state.requests().empty() ||
          std::ranges::any_of(state.orders(), [](const wire::BreakerOrder& order) {
            return order.phase() != wire::ORDER_OBEYED;
          });
@@ -133,8 +156,10 @@ std::vector<SwitchingResult> advance_switching(const SwitchingContext& context,
   advance_restore(obeyed_orders, context, state);
   std::vector<RequestAnswer> answers = answer_requests(context, state);
   advance_manual_shed(obeyed_orders, answers, context, state);
+  advance_dead_area_opening(obeyed_orders, context, state);
   plan_restore_step(context, state);
   plan_manual_shed_step(context, state);
+  plan_dead_area_step(context, state);
   std::vector<SwitchingResult> results;
   results.reserve(answers.size());
   for (RequestAnswer& answer : answers) {

@@ -51,6 +51,7 @@ struct FeederStatus {
   GridTime inferred_opening_time;
   GridTime closing_time;      ///< Of the first reading that showed the last closing.
   GridTime device_fault_end;  ///< Until then, the breaker's device is unreachable or too slow.
+  bool is_isolated = false;   ///< As `GridIsland::is_isolated`. It then carries no load.
 
   /// Its load then counts as not measured.
   bool has_implausible_load() const { return report_time < load_distrust_end; }
@@ -90,6 +91,9 @@ class FleetState {
   void add_opening(const wire::LogRecord& record);
   void set_device_fault(FeederId feeder, GridTime end_time) {
     feeders_[to_index(feeder)].device_fault_end = end_time;
+  }
+  void set_isolation(FeederId feeder, bool is_isolated) {
+    feeders_[to_index(feeder)].is_isolated = is_isolated;
   }
   /// Makes the load of `feeder` implausible, until its filter has had time to recover.
   void distrust_load(FeederId feeder);

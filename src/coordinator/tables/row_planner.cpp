@@ -89,7 +89,7 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
   double measured_peak_mw = 0;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const FeederStatus& status = fleet.get_feeders()[index];
-    if (status.breaker.is_open || grid.feeders[index].is_retired) {
+    if (status.breaker.is_open || status.is_isolated || grid.feeders[index].is_retired) {
       continue;
     }
     if (status.is_reporting(now) && status.load_age <= max_load_age) {

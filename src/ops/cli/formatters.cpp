@@ -118,6 +118,18 @@ std::string format_status(const Json& status) {
         "Load         {connected_mw} MW connected, {shed_mw} MW shed ({shed_customer_count} "
         "customers)\n",
         status.at("fleet"));
+    if (status.at("fleet").value("dead_count", 0) != 0) {
+      text += format_fields(
+          "             NO VOLTAGE on {dead_count} feeders; {dark_customer_count} customers are "
+          "without supply in all\n",
+          status.at("fleet"));
+    }
+    if (status.value("island_count", 1) > 1) {
+      text += format_fields(
+          "Islands      {island_count}; the frequency above is the largest one's. See `zomara "
+          "islands`.\n",
+          status);
+    }
     if (status.at("fleet").value("last_known_connected_mw", 0.0) != 0) {
       text += format_fields(
           "             LAST KNOWN, not measured now: {last_known_connected_mw} MW connected\n",
@@ -319,8 +331,36 @@ std::string format_shed_preview(const Json& preview) {
          format_page(preview, {"feeder", "substation", "tariff", "load_mw", "customer_count"}, "");
 }
 
+std::string format_dead_area_preview(const Json& preview) {
+  if (!preview.at("is_acceptable")) {
+    return format_fields("Would be refused ({reason}): {message}\n", preview);
+  }
+  std::string text = format_fields("Dead substations: {substations}\n", preview);
+  if (!preview.at("unconfirmed_substations").empty()) {
+    text += format_fields(
+        "No open line explains the missing voltage at {unconfirmed_substations}. Confirm it on "
+        "site.\n",
+        preview);
+  }
+  for (const auto& [key, label] : {std::pair{"opened", "Would open"},
+                                   {"unreachable", "Of those, unreachable"},
+                                   {"retained", "Stay closed, and return with the voltage"}}) {
+    if (preview.at(key).at("feeder_count") != 0) {
+      text += label +
+              format_fields(
+                  ": {feeder_count} feeders, {load_mw} MW, {customer_count} customers: {feeders}\n",
+                  preview.at(key));
+    }
+  }
+  return text;
+}
+
 std::string format_restore(const Json& state) {
   std::string text;
+  if (!state.value("island", Json()).is_null()) {
+    text += format_fields(
+        "The grid is divided. This is island {island}; --island selects another.\n\n", state);
+  }
   for (const Json& interlock : state.at("interlocks")) {
     text += interlock.at("is_satisfied") ? "ok      " : "FAILED  ";
     text += format_fields(
@@ -329,6 +369,7 @@ std::string format_restore(const Json& state) {
   }
   text += format_program("\nRestore", state.at("restore"));
   text += format_program("\nManual shed", state.at("manual_shed"));
+  text += format_program("\nOpening of dead feeders", state.value("dead_area_opening", Json()));
   text +=
       '\n' + format_page(state, {"feeder", "substation", "tariff", "load_mw", "cause", "exclusion"},
                          "No feeder is open.");
@@ -344,6 +385,28 @@ std::string format_restore(const Json& state) {
     text += "\nThis command changed nothing. To restore, add --all, --mw or --feeders.\n";
   }
   return text;
+}
+
+std::string format_islands(const Json& islands) {
+  Json page = islands;
+  std::string members;
+  for (Json& island : page.at("items")) {
+    for (const char* key : {"connected_mw", "shed_mw", "dark_customer_count"}) {
+      island[key] = island.at("fleet").at(key);
+    }
+    members += format_fields("\nIsland {island}: {substations}\n", island);
+    if (!island.at("is_dead")) {
+      members += format_fields("Units: {units}\n", island);
+    } else if (!island.at("is_isolated")) {
+      members += "No open line explains the missing voltage. Check the voltage inputs.\n";
+    }
+  }
+  return format_page(
+             page,
+             {"island", "substation_count", "frequency_state", "frequency_hz", "generation_mw",
+              "connected_mw", "shed_mw", "headroom_mw", "dark_customer_count"},
+             "") +
+         members;
 }
 
 std::string format_tags(const Json& tags) {

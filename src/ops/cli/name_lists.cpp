@@ -12,7 +12,10 @@ Json split_name_lists(ApiClient& client, const std::string& key, const Json& arg
   Json items;
   const auto is_name = [&](const std::string& text) {
     if (items.is_null()) {
-      items = client.get_json("/grid").at(key == "lines" || key == "units" ? key : "feeders");
+      const bool is_own_key = key == "lines" || key == "units";
+      items = client.get_json("/grid").at(is_own_key             ? key
+                                          : key == "substations" ? "buses"
+                                                                 : "feeders");
     }
     return std::any_of(items.begin(), items.end(), [&](const Json& item) {
       return equals_ignoring_case(item.at("name").get<std::string>(), text);

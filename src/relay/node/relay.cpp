@@ -106,6 +106,7 @@ class Relay::Implementation {
     breaker_ = sample.breakers[breaker_index_];
     is_breaker_known_ = !is_breaker_unknown(sample);
     is_frequency_measured_ = !std::isnan(sample.frequency_hz);
+    voltage_pu_ = sample.voltage_pu;
     event_log_.observe_breakers(now.monotonic, sample, commands_,
                                 commands_.has_outstanding_trip()
                                     ? load_filter_.get_load_mw()
@@ -376,7 +377,8 @@ class Relay::Implementation {
         .is_breaker_known = is_breaker_known_,
         .opening_cause = event_log_.get_own_cause(breaker_.operation_count),
         .sample_delay = get_sample_delay(config_.options),
-        .unobserved_until = unobserved_until_};
+        .unobserved_until = unobserved_until_,
+        .voltage_pu = voltage_pu_};
     const auto command = make_switch_command(now.grid, order, conditions);
     if (command && !shadow_.is_active(now.grid)) {
       ProtectionOutput decision{.trip = TripDecision{.command = *command}};
@@ -451,6 +453,7 @@ class Relay::Implementation {
     return (is_sensor_healthy ? wire::RELAY_ALARM_NONE : wire::RELAY_ALARM_SENSOR) |
            (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK
                                                   : wire::RELAY_ALARM_NONE) |
+           (std::isnan(voltage_pu_) ? wire::RELAY_ALARM_VOLTAGE_MISSING : wire::RELAY_ALARM_NONE) |
            (unobserved_until_ ? wire::RELAY_ALARM_BREAKER_UNOBSERVED : wire::RELAY_ALARM_NONE) |
            (now.monotonic < rejection_alarm_end_ ? wire::RELAY_ALARM_TABLE_REJECTED
                                                  : wire::RELAY_ALARM_NONE) |
@@ -528,6 +531,7 @@ class Relay::Implementation {
   BreakerState breaker_;
   bool is_breaker_known_ = false;
   bool is_frequency_measured_ = false;
+  double voltage_pu_ = NAN;
   std::optional<GridTime> unobserved_until_;  ///< See `SwitchConditions`.
 
   PauseDetector pause_detector_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/core/dead_bus.hpp"
+
 namespace zomara {
 namespace {
 
@@ -24,8 +26,11 @@ std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::Swit
   // A relay without measurements relies on the fleet's, as it does for a round.
   const bool is_steady = !conditions.is_frequency_measured ||
                          now - conditions.steady_since.value_or(now) >= min_steady_time;
-  const bool may_close = is_cause_permitted && !conditions.has_incident && is_steady;
-  const bool may_open = conditions.is_sheddable && !conditions.is_sizing_loss;
+  const bool may_close = is_cause_permitted && !conditions.has_incident && is_steady &&
+                         !(conditions.voltage_pu < dead_bus_voltage_pu);
+  const bool may_open = conditions.is_sheddable &&
+                        (order.requires_dead_bus() ? conditions.voltage_pu < dead_bus_voltage_pu
+                                                   : !conditions.is_sizing_loss);
   if (!is_current || !(order.is_close() ? may_close : may_open)) {
     return std::nullopt;
   }

@@ -21,6 +21,7 @@ struct SwitchConditions {
   Duration sample_delay{};  ///< The configured age of a sample on arrival.
   /// While the breaker is unobserved: the end of the newest gap in its readings.
   std::optional<GridTime> unobserved_until;
+  double voltage_pu = 1;  ///< NaN if it is not measured.
 };
 
 /// Returns the command for a verified `order`, or nothing if the relay refuses it. The coordinator

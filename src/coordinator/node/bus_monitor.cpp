@@ -1,0 +1,98 @@
+#include "coordinator/node/bus_monitor.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/core/median.hpp"
+#include "common/core/steady_monitor.hpp"
+#include "coordinator/tables/fleet_state.hpp"
+
+namespace zomara {
+namespace {
+
+bool is_valid_status(const wire::BusStatus& status, GridTime now) {
+  const auto is_valid_time = [now](std::int64_t ns) {
+    return ns == 0 || is_valid_timestamp(ns, now);
+  };
+  return std::isfinite(status.frequency_hz()) &&
+         std::ranges::all_of(std::array{status.voltage_ns(), status.dead_ns(),
+                                        status.excursion_ns(), status.steady_since_ns()},
+                             is_valid_time);
+}
+
+}  // namespace
+
+bool BusMonitor::add_summary(GridTime now, std::uint32_t concentrator,
+                             const wire::BusSummary& summary) {
+  if (!is_valid_timestamp(summary.sent_ns(), now) ||
+      !std::ranges::all_of(summary.buses(),
+                           [now](const auto& status) { return is_valid_status(status, now); })) {
+    return false;
+  }
+  const GridTime sent_time = to_grid_time(summary.sent_ns());
+  if (Division& division = divisions_.at(concentrator);
+      !summary.bus_islands().empty() && sent_time > division.sent_time) {
+    division = {sent_time, summary.bus_islands()};
+  }
+  for (const wire::BusStatus& status : summary.buses()) {
+    if (status.bus() >= buses_.size()) {
+      continue;  // The sender has a later revision of the grid.
+    }
+    BusState& bus = buses_[status.bus()];
+    bus.voltage_time = std::max(bus.voltage_time, to_grid_time(status.voltage_ns()));
+    bus.dead_time = std::max(bus.dead_time, to_grid_time(status.dead_ns()));
+    bus.last_excursion = std::max(bus.last_excursion, to_grid_time(status.excursion_ns()));
+    if (FrequencyReading& reading = bus.readings[concentrator];
+        status.steady_since_ns() != 0 && sent_time > reading.sent_time) {
+      reading = {sent_time, to_grid_time(status.steady_since_ns()), status.frequency_hz()};
+    }
+  }
+  return true;
+}
+
+BusSupply BusMonitor::get_supply(GridTime now, BusId bus) const {
+  const BusState& state = buses_[to_index(bus)];
+  if (now - std::max(state.voltage_time, state.dead_time) > reading_timeout) {
+    return BusSupply::unknown;
+  }
+  return state.dead_time > state.voltage_time ? BusSupply::dead : BusSupply::live;
+}
+
+bool BusMonitor::is_split_at(GridTime now, const Line& line) const {
+  const std::size_t from = to_index(line.from_bus);
+  const std::size_t to = to_index(line.to_bus);
+  return std::ranges::any_of(divisions_, [&](const Division& division) {
+    const std::string& indexes = division.bus_islands;
+    return now - division.sent_time <= reading_timeout && std::max(from, to) < indexes.size() &&
+           indexes[from] != indexes[to];
+  });
+}
+
+void BusMonitor::describe_frequency(GridTime now, GridIsland& island) const {
+  std::vector<GridTime> steady_times;
+  double sum_hz = 0;
+  for (const BusId id : island.buses) {
+    const BusState& bus = buses_[to_index(id)];
+    island.last_excursion = std::max(island.last_excursion, bus.last_excursion);
+    // Two concentrators serve each substation, so a gap in the samples of one hides nothing.
+    FrequencyReading newest;
+    GridTime steady_since = GridTime::max();
+    for (const auto& [concentrator, reading] : bus.readings) {
+      if (now - reading.sent_time <= SteadyMonitor::max_sample_gap) {
+        steady_since = std::min(steady_since, reading.steady_since);
+        newest = reading.sent_time > newest.sent_time ? reading : newest;
+      }
+    }
+    if (steady_since != GridTime::max()) {
+      steady_times.push_back(steady_since);
+      sum_hz += newest.frequency_hz;
+    }
+  }
+  if (!steady_times.empty() && !island.is_dead) {
+    island.frequency_hz = sum_hz / static_cast<double>(steady_times.size());
+    // A bus that was unheard for a while has had the frequency of the others.
+    island.steady_since = std::max(select_median<GridTime>(steady_times), island.last_excursion);
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/protocol/field.pb.h"
+#include "coordinator/switching/island_map.hpp"
+
+namespace zomara {
+
+enum class BusSupply : std::uint8_t { unknown, live, dead };
+
+/// Merges the concentrators' `BusSummary` messages. They repeat all that it holds, so a restarted
+/// coordinator has it within 100 ms.
+class BusMonitor {
+ public:
+  BusMonitor(std::size_t bus_count, std::size_t concentrator_count)
+      : buses_(bus_count), divisions_(concentrator_count) {}
+
+  /// Returns false, and ignores `summary`, if it is invalid.
+  bool add_summary(GridTime now, std::uint32_t concentrator, const wire::BusSummary& summary);
+
+  BusSupply get_supply(GridTime now, BusId bus) const;
+  GridTime get_dead_time(BusId bus) const { return buses_[to_index(bus)].dead_time; }
+
+  /// True if any concentrator has the ends of `line` in different islands. One that has restarted
+  /// may not have found the split yet.
+  bool is_split_at(GridTime now, const Line& line) const;
+
+  /// Sets the members of `island` that describe the frequency of its buses.
+  void describe_frequency(GridTime now, GridIsland& island) const;
+
+ private:
+  struct FrequencyReading {
+    GridTime sent_time;
+    GridTime steady_since;
+    float frequency_hz = 0;
+  };
+
+  struct BusState {
+    GridTime voltage_time;
+    GridTime dead_time;
+    GridTime last_excursion;
+    std::map<std::uint32_t, FrequencyReading> readings;  ///< By concentrator.
+  };
+
+  struct Division {
+    GridTime sent_time;
+    std::string bus_islands;
+  };
+
+  std::vector<BusState> buses_;
+  std::vector<Division> divisions_;  ///< By concentrator.
+};
+
+}  // namespace zomara
