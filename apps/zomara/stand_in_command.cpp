@@ -9,6 +9,7 @@ namespace {
 
 struct StandInArguments {
   std::string unit;
+  std::vector<std::string> lines;
   double mw = 0;
   double duration_s = 30;
   std::string relays;
@@ -45,6 +46,37 @@ CLI::App* add_command(
   return command;
 }
 
+void install_network_commands(CLI::App& app, const std::shared_ptr<StandInArguments>& arguments) {
+  add_command(app, "open-line", "open lines at one instant", "opened",
+              [=](const StandIn& stand_in) {
+                stand_in.open_lines(arguments->lines);
+                return arguments->lines;
+              })
+      ->add_option("lines", arguments->lines, "Names from lines.csv")
+      ->required();
+
+  add_command(app, "close-line", "close lines in turn, and synchronize live islands first",
+              "closed",
+              [=](const StandIn& stand_in) {
+                for (const std::string& line : arguments->lines) {
+                  stand_in.close_line(line);
+                }
+                return arguments->lines;
+              })
+      ->add_option("lines", arguments->lines, "Names from lines.csv")
+      ->required();
+
+  add_command(app, "blackout", "trip every unit", "tripped", &StandIn::trip_all_units);
+
+  add_command(app, "black-start", "start a unit on a dead bus", "started",
+              [=](const StandIn& stand_in) {
+                stand_in.black_start_unit(arguments->unit);
+                return std::vector{arguments->unit};
+              })
+      ->add_option("unit", arguments->unit, "An offline synchronous generator")
+      ->required();
+}
+
 void install_stand_in_commands(CLI::App& app, int& /*exit_code*/) {
   const auto arguments = std::make_shared<StandInArguments>();
   CLI::App* trip = add_command(app, "trip", "trip a unit", "tripped", [=](const StandIn& stand_in) {
@@ -63,6 +95,8 @@ void install_stand_in_commands(CLI::App& app, int& /*exit_code*/) {
   start->add_option("--duration", arguments->duration_s, "The length of the ramp in seconds")
       ->check(CLI::Range(1.0, 3600.0))
       ->capture_default_str();
+
+  install_network_commands(app, arguments);
 
   CLI::App* fail = add_command(
       app, "fail", "fail relays until `zomara heal`", "failed", [=](const StandIn& stand_in) {

@@ -93,7 +93,7 @@ BasicAcSystem<Real>::BasicAcSystem(std::span<const AcCase> cases)
       bus.capacitor_mvar =
           gather_values([&](auto& lane) { return lane.flow.capacitor_mvar[index]; });
       bus.load = gather_values([&](auto& lane) { return lane.parameters.loads[index]; });
-      bus.load_mw =
+      bus.load_mw = bus.initial_load_mw =
           load_scale_ * gather_values([&](auto& lane) { return lane.point.load_mw[index]; });
       bus.injection_mw =
           gather_values([&](auto& lane) { return lane.point.get_injection_mw(index); });
@@ -172,6 +172,22 @@ void BasicAcSystem<Real>::synchronize_unit(UnitId unit) {
                    .speed_pu = simd::get_lane(bus_speeds_pu_[to_index(data.bus)], lane)};
   }
   connect_unit(to_index(unit), lanes);
+  update_commitment();
+}
+
+template <typename Real>
+void BasicAcSystem<Real>::black_start_unit(UnitId unit) {
+  const Unit& data = constants_->units[to_index(unit)];
+  const BusState& bus = buses_[to_index(data.bus)];
+  if (!data.is_synchronous() || islands_[bus.island].has_machine) {
+    return;
+  }
+  std::array<UnitConnection, simd::lane_count<Real>> lanes;
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    lanes[lane] = {.unit = &data, .bus_voltage_pu = 1 / simd::get_lane(bus.tap_ratio, lane)};
+  }
+  connect_unit(to_index(unit), lanes);
+  is_energized_ = bus.tap_ratio > 0;
   update_commitment();
 }
 
@@ -308,6 +324,11 @@ void BasicAcSystem<Real>::deenergize_islands() {
       bus.voltage_pu = bus.voltage_slope = Phasor();
       bus.motor.emf_pu = {.decay_per_s = bus.motor.emf_pu.decay_per_s};
       bus_speeds_pu_[index] = -1;
+      bus.was_dead = true;
+      // No time is integrated in a total blackout, in which motors come to rest.
+      if (!simd::is_any_set(is_energized_)) {
+        bus.motor.speed_pu = {};
+      }
     }
   }
   if (!simd::is_any_set(is_energized_)) {
@@ -366,9 +387,13 @@ void BasicAcSystem<Real>::update_bus_admittances() {
     bus.motor_current_scale = motor_mva * bus.tap_ratio * (1 / network_base_mva);
     bus.static_admittance_pu =
         pu_per_mva * Phasor(load_mw * (1 - bus.load.motor_share), -static_mvar);
+    Real capacitor_mvar = bus.capacitor_mvar;
+    if (bus.was_dead) {
+      capacitor_mvar *= simd::min(compute_mean(load_mw, bus.initial_load_mw), 1);
+    }
     bus.linear_admittance_pu =
         bus.fault_admittance_pu +
-        pu_per_mva * (motor_mva * motor.get_admittance_pu() + Phasor(0, bus.capacitor_mvar));
+        pu_per_mva * (motor_mva * motor.get_admittance_pu() + Phasor(0, capacitor_mvar));
     if (!islands_[bus.island].has_machine) {
       bus.linear_admittance_pu = Phasor(dead_bus_admittance_pu);
     }

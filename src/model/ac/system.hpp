@@ -57,6 +57,10 @@ class BasicAcSystem {
   /// Connects an offline unit at 0 MW and 0 Mvar. It has no effect in a dead island.
   void synchronize_unit(UnitId unit);
 
+  /// Connects an offline synchronous unit to its dead island, at nominal speed and at the voltage
+  /// that its bus had at the start. It has no effect in a live island.
+  void black_start_unit(UnitId unit);
+
   Real get_load_scale() const { return load_scale_; }
   Real get_load_mw(BusId bus) const { return buses_[to_index(bus)].load_mw; }
   Real get_injection_mw(BusId bus) const { return buses_[to_index(bus)].injection_mw; }
@@ -76,6 +80,12 @@ class BasicAcSystem {
   Phasor get_voltage_pu(BusId bus) const {
     const BusState& state = buses_[to_index(bus)];
     return state.voltage_pu * state.inverse_initial_voltage * islands_[state.island].frame_rotation;
+  }
+
+  /// As `get_voltage_pu`, but on the network's base and with the angle of the power flow.
+  Phasor get_network_voltage_pu(BusId bus) const {
+    const BusState& state = buses_[to_index(bus)];
+    return state.voltage_pu * islands_[state.island].frame_rotation;
   }
 
   /// Sets `voltages_pu` to `get_voltage_pu` of each bus.
@@ -172,6 +182,8 @@ class BasicAcSystem {
     Real load_mw = 0;
     Real injection_mw = 0;
     Real capacitor_mvar = 0;
+    Real initial_load_mw = 0;
+    bool was_dead = false;  ///< Its capacitors have then tripped, and return with its load.
     Phasor fault_admittance_pu;
     BasicLoadParameters<Real> load;
     MotorState<Real> motor;

@@ -303,6 +303,10 @@ void OperatorClient::request_restore(GridTime now, ClientOutput& output) {
   implementation_->send_command(now, "restore", "/restore", Json::object(), output);
 }
 
+void OperatorClient::request_dead_area_opening(GridTime now, ClientOutput& output) {
+  implementation_->send_command(now, "open_dead", "/open-dead", Json::object(), output);
+}
+
 void OperatorClient::request_manual_shed(GridTime now, double mw, ClientOutput& output) {
   implementation_->send_command(now, "manual_shed", "/shed", {{"mw", mw}}, output);
 }

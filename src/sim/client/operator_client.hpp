@@ -45,6 +45,7 @@ class OperatorClient {
   void start_recording(GridTime time_zero);
 
   void request_restore(GridTime now, ClientOutput& output);
+  void request_dead_area_opening(GridTime now, ClientOutput& output);
   void request_manual_shed(GridTime now, double mw, ClientOutput& output);
   void request_reserve_credit(GridTime now, double credit, ClientOutput& output);
   void request_price(GridTime now, const std::vector<FeederId>& feeders, double continuity_price,

@@ -36,6 +36,9 @@ struct adl_serializer<std::variant<Alternatives...>> {
 namespace zomara {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnitTrip, unit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BlackStart, unit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Synchronization, line)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NetworkStatus, open_lines, is_energized)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GenerationLoss, bus, mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnitStart, unit, mw, duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRamp, feeders, factor, duration_s)
@@ -114,5 +117,7 @@ template struct ControlCodec<TakePlantRows>;
 template struct ControlCodec<PlantRows>;
 template struct ControlCodec<GetOnlineUnits>;
 template struct ControlCodec<GetOnlineUnits::Reply>;
+template struct ControlCodec<GetNetworkStatus>;
+template struct ControlCodec<NetworkStatus>;
 
 }  // namespace zomara

@@ -79,6 +79,11 @@ struct GetOnlineUnits {
   using Reply = std::vector<bool>;
 };
 
+struct GetNetworkStatus {
+  static constexpr std::string_view target = "/network";
+  using Reply = NetworkStatus;
+};
+
 /// Defined for each request and reply above. `decode` throws on malformed text.
 template <typename Message>
 struct ControlCodec {

@@ -52,9 +52,22 @@ std::vector<LineFlow> BuiltInDynamics::compute_line_flows() const {
   return flows;
 }
 
+std::optional<double> BuiltInDynamics::compute_angle_rad(BusId from_bus, BusId to_bus) const {
+  return std::arg(system_->get_network_voltage_pu(from_bus) *
+                  std::conj(system_->get_network_voltage_pu(to_bus)));
+}
+
+bool BuiltInDynamics::black_start_unit(UnitId unit, const DynamicsInputs& inputs) {
+  apply_inputs(inputs);
+  system_->black_start_unit(unit);
+  return system_->is_online(unit);
+}
+
 const DynamicsOutputs& BuiltInDynamics::step_until(double until_s, const DynamicsInputs& inputs) {
   apply_inputs(inputs);
-  system_->advance_time(until_s - std::exchange(time_s_, until_s));
+  // The plant takes no steps in a total blackout.
+  constexpr double max_step_s = 0.01;
+  system_->advance_time(std::min(until_s - std::exchange(time_s_, until_s), max_step_s));
   for (std::size_t index = 0; index < previous_voltages_pu_.size(); ++index) {
     const auto bus = to_id<BusId>(index);
     const Complex voltage_pu = system_->get_voltage_pu(bus);

@@ -14,6 +14,8 @@ class BuiltInDynamics : public Dynamics {
                           const DynamicsInputs& inputs) override;
   const DynamicsOutputs& step_until(double until_s, const DynamicsInputs& inputs) override;
   std::vector<LineFlow> compute_line_flows() const override;
+  std::optional<double> compute_angle_rad(BusId from_bus, BusId to_bus) const override;
+  bool black_start_unit(UnitId unit, const DynamicsInputs& inputs) override;
 
  private:
   void apply_inputs(const DynamicsInputs& inputs);

@@ -52,6 +52,16 @@ class Dynamics {
 
   /// By index of `Grid::lines`, at the end of the last step. Empty if they are not known.
   virtual std::vector<LineFlow> compute_line_flows() const { return {}; }
+
+  /// By how much the voltage of `from_bus` leads that of `to_bus`, from -pi to pi. Empty if it is
+  /// not known.
+  virtual std::optional<double> compute_angle_rad(BusId /*from_bus*/, BusId /*to_bus*/) const {
+    return std::nullopt;
+  }
+
+  /// Connects `unit`, which is offline in `inputs`, to its dead island. Returns false if these
+  /// dynamics cannot do that.
+  virtual bool black_start_unit(UnitId /*unit*/, const DynamicsInputs& /*inputs*/) { return false; }
 };
 
 }  // namespace zomara

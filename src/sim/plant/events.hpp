@@ -24,6 +24,11 @@ struct UnitStart {
   double duration_s = 0;
 };
 
+/// A synchronous unit energizes its dead island, and takes the load that is connected there.
+struct BlackStart {
+  UnitId unit{};
+};
+
 /// A negative `factor` makes the feeders export.
 struct LoadRamp {
   std::vector<FeederId> feeders;
@@ -54,6 +59,11 @@ struct ShortCircuit {
 struct LineSwitching {
   std::size_t line = 0;  ///< An index of `Grid::lines`.
   bool is_open = true;
+};
+
+/// The line closes at once unless it joins two live islands, and otherwise once they are in phase.
+struct Synchronization {
+  std::size_t line = 0;
 };
 
 /// Measured frequency and voltage oscillate, most of all at `bus`.
@@ -128,7 +138,7 @@ struct ControlFault {
 using PlantEvent =
     std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag, BreakerStuck,
                  LocalSwitching, SensorFault, SupplyInterruption, ForcedOscillation, ShortCircuit,
-                 LineSwitching, MeterFault, ControlFault>;
+                 LineSwitching, MeterFault, ControlFault, BlackStart, Synchronization>;
 
 /// Throws `InputError` if `event` names a unit, bus, line or feeder that `grid` lacks.
 void check_event_ids(const PlantEvent& event, const Grid& grid);

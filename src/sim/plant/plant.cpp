@@ -9,6 +9,7 @@
 #include "sim/plant/island_frequency.hpp"
 #include "sim/plant/network_state.hpp"
 #include "sim/plant/sensors.hpp"
+#include "sim/plant/synchronizer.hpp"
 #include "sim/plant/telemetry_source.hpp"
 #include "sim/plant/unit_actuators.hpp"
 #include "sim/plant/unit_sensors.hpp"
@@ -108,6 +109,7 @@ class Plant::Implementation {
     }
     integrate_until(sample_time);
     advance_dispatch();
+    advance_synchronizers();
     apply_unit_protection();
     take_samples();
   }
@@ -218,6 +220,15 @@ class Plant::Implementation {
       if (time_ >= resume_times[island]) {
         dispatcher_.apply_secondary_control(island, frequency.coi_hz, settings_.nominal_hz,
                                             loads_mw[island]);
+      }
+    }
+  }
+
+  /// A closing changes the islands, so the other lines wait for the next sample.
+  void advance_synchronizers() {
+    for (auto& [line, synchronizer] : synchronizers_) {
+      if (synchronizer.match_phase(*dynamics_, state_)) {
+        return apply_event(LineSwitching{line, /*is_open=*/false});
       }
     }
   }
@@ -350,7 +361,34 @@ class Plant::Implementation {
     });
   }
 
+  void apply_event(const BlackStart& start) {
+    const BusId bus = grid_[start.unit].bus;
+    update_network();
+    inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
+    if (dispatcher_.has_online_machine(get_island(bus)) ||
+        !dynamics_->black_start_unit(start.unit, inputs_)) {
+      return;
+    }
+    double load_mw = 0;
+    for (std::size_t index = 0; index < grid_.buses.size(); ++index) {
+      if (get_island(to_id<BusId>(index)) == get_island(bus)) {
+        load_mw += loads_.get_bus_loads_mw()[index] - inputs_.injection_mw[index];
+      }
+    }
+    dispatcher_.start_unit(time_, {start.unit, load_mw, 0});
+    state_.coi_hz = state_.frequency_hz[to_index(bus)] = settings_.nominal_hz;
+    has_power_step_ = true;
+  }
+
+  void apply_event(const Synchronization& event) {
+    synchronizers_.try_emplace(event.line, grid_, network_.get_islands(), dispatcher_,
+                               grid_.lines[event.line], settings_.nominal_hz);
+  }
+
   void apply_event(const LineSwitching& switching) {
+    if (auto entry = synchronizers_.extract(switching.line)) {
+      entry.mapped().remove_bias();
+    }
     network_.switch_line(time_, switching, *dynamics_);
     has_power_step_ = true;
   }
@@ -405,6 +443,7 @@ class Plant::Implementation {
   FeederLoads loads_;
   NetworkState network_;
   Dispatcher dispatcher_;
+  std::map<std::size_t, Synchronizer> synchronizers_;  ///< By line.
   Sensors sensors_;
   UnitSensors unit_sensors_;
   UnitActuators unit_actuators_;
@@ -464,6 +503,14 @@ std::vector<bool> Plant::get_online_units() const {
     is_online.push_back(setpoint_mw.has_value());
   }
   return is_online;
+}
+
+NetworkStatus Plant::get_network_status() const {
+  NetworkStatus status{.open_lines = implementation_->network_.get_open_lines()};
+  for (const double frequency_hz : implementation_->state_.frequency_hz) {
+    status.is_energized.push_back(frequency_hz > 0);
+  }
+  return status;
 }
 
 double Plant::get_feeder_mw(FeederId feeder) const {

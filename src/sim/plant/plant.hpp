@@ -47,6 +47,7 @@ class Plant {
   const std::optional<wire::UnitTelemetry>& get_telemetry() const;
 
   std::vector<bool> get_online_units() const;
+  NetworkStatus get_network_status() const;
 
   /// What the feeder draws when it is connected, at nominal voltage and frequency.
   double get_feeder_mw(FeederId feeder) const;

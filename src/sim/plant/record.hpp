@@ -66,6 +66,11 @@ struct UnitCommandRecord {
 };
 
 /// The plant's ground truth, in time order.
+struct NetworkStatus {
+  std::vector<std::size_t> open_lines;  ///< Ascending.
+  std::vector<bool> is_energized;       ///< By bus.
+};
+
 struct PlantRecord {
   std::vector<FrequencyRecord> frequency;
   std::vector<LossRecord> losses;

@@ -123,6 +123,10 @@ class PlantDaemon {
       const std::lock_guard lock(mutex_);
       return plant_.get_online_units();
     });
+    router.add_route<GetNetworkStatus>([this](const GetNetworkStatus& /*request*/) {
+      const std::lock_guard lock(mutex_);
+      return plant_.get_network_status();
+    });
     return router;
   }
 

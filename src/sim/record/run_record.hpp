@@ -137,7 +137,7 @@ struct ViewRow {
 };
 
 struct CommandRow {
-  std::string type;  ///< "restore", "manual_shed" or "set_price".
+  std::string type;  ///< "restore", "manual_shed", "open_dead" or "set_price".
   double sent_s = 0;
   double received_s = 0;
   std::optional<bool> is_accepted;  ///< Empty if no response came.

@@ -147,9 +147,19 @@ void check_event_sequence(const Scenario& scenario, const std::vector<TomlTable>
     is_online.push_back(output.has_value());
   }
   const auto selections = select_relays(scenario, {});
+  bool has_black_start = false;
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const ScenarioEvent& event = scenario.events[index];
+    has_black_start |= event.type == EventType::black_start;
+    if (event.type == EventType::black_start &&
+        (*scenario.grid)[event.unit].kind != UnitKind::generator) {
+      tables[index].throw_error("unit", "a black start needs a synchronous generator");
+    }
     if (event.type == EventType::unit_trip || event.type == EventType::unit_start) {
+      // Only the simulation shows which units the blackout has tripped.
+      if (has_black_start) {
+        is_online[to_index(event.unit)] = event.type == EventType::unit_trip;
+      }
       check_unit_event(event, tables[index], *scenario.grid, is_online);
     } else if (event.type != EventType::manual_shed && std::abs(event.mw) > generation_mw) {
       tables[index].throw_error(

@@ -43,6 +43,12 @@ void append_plant_events(const ScenarioEvent& event, const std::vector<FeederId>
     case EventType::line_close:
       schedule.push_back({start, LineSwitching{event.line, event.type == EventType::line_trip}});
       break;
+    case EventType::synchronize:
+      schedule.push_back({start, Synchronization{event.line}});
+      break;
+    case EventType::black_start:
+      schedule.push_back({start, BlackStart{event.unit}});
+      break;
     case EventType::breaker_stuck:
       schedule.push_back({start, BreakerStuck{feeders, true}});
       schedule.push_back({end, BreakerStuck{feeders, false}});

@@ -48,6 +48,9 @@ enum class EventType : std::uint8_t {
   set_reserve_credit,
   manual_shed,
   restore,
+  open_dead,
+  black_start,
+  synchronize,
 };
 
 /// The disk that a crashed node restarts with. `old` is the disk as at time 0.
@@ -92,7 +95,8 @@ struct ScenarioEvent {
   }
 
   bool is_line_event() const {
-    return type == EventType::line_trip || type == EventType::line_close;
+    return type == EventType::line_trip || type == EventType::line_close ||
+           type == EventType::synchronize;
   }
 
   /// True for the faults that count against the fault budget.

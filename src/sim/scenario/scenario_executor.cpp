@@ -236,6 +236,8 @@ class ScenarioExecutor::Implementation {
       client_.request_reserve_credit(now, event.factor, requests_);
     } else if (event.type == EventType::manual_shed) {
       client_.request_manual_shed(now, event.mw, requests_);
+    } else if (event.type == EventType::open_dead) {
+      client_.request_dead_area_opening(now, requests_);
     } else if (event.type == EventType::restore) {
       client_.request_restore(now, requests_);
     } else {

@@ -11,7 +11,7 @@
 namespace zomara {
 
 // Each array is indexed by its enum.
-inline constexpr std::array<std::string_view, 25> event_type_names = {"unit_trip",
+inline constexpr std::array<std::string_view, 28> event_type_names = {"unit_trip",
                                                                       "generation_loss",
                                                                       "unit_start",
                                                                       "load_ramp",
@@ -35,7 +35,10 @@ inline constexpr std::array<std::string_view, 25> event_type_names = {"unit_trip
                                                                       "set_price",
                                                                       "set_reserve_credit",
                                                                       "manual_shed",
-                                                                      "restore"};
+                                                                      "restore",
+                                                                      "open_dead",
+                                                                      "black_start",
+                                                                      "synchronize"};
 inline constexpr std::array<std::string_view, 3> restart_disk_names = {"keep", "old", "empty"};
 inline constexpr std::array<std::string_view, 9> sensor_state_names = {
     "healthy", "stuck", "drifting", "wild", "fuse_failure", "zeros", "repeated", "nan", "missing"};
@@ -79,6 +82,7 @@ void visit_event_keys(Event& event, Visitor& visitor) {
   constexpr NumberRange delay_ms{0, 10'000};
   switch (event.type) {
     case EventType::unit_trip:
+    case EventType::black_start:
       visitor.visit_unit();
       break;
     case EventType::generation_loss:
@@ -126,6 +130,7 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       break;
     case EventType::line_trip:
     case EventType::line_close:
+    case EventType::synchronize:
       visitor.visit_line();
       break;
     case EventType::crash:
@@ -202,6 +207,7 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       visitor.visit_number("mw", event.mw, positive_mw);
       break;
     case EventType::restore:
+    case EventType::open_dead:
       break;
   }
 }

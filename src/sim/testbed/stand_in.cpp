@@ -1,6 +1,7 @@
 #include "sim/testbed/stand_in.hpp"
 
 #include <random>
+#include <thread>
 
 #include "common/core/error.hpp"
 #include "common/core/random.hpp"
@@ -38,7 +39,73 @@ void StandIn::start_unit(const std::string& name, double mw, double duration_s) 
     throw InputError("mw must be from {} to {}, got {}", grid_[unit].get_min_mw(),
                      grid_[unit].max_mw, mw);
   }
+  if (!is_energized(unit)) {
+    throw InputError("the substation of unit {} is dead; use `zomara black-start`", name);
+  }
   apply_event(UnitStart{unit, mw, duration_s});
+}
+
+std::vector<std::string> StandIn::trip_all_units() const {
+  const std::vector<bool> is_online = access_.plant.send_request(GetOnlineUnits{});
+  SchedulePlantEvents request;
+  std::vector<std::string> names;
+  for (std::size_t unit = 0; unit < is_online.size(); ++unit) {
+    if (is_online[unit]) {
+      request.events.push_back({GridTime(), UnitTrip{to_id<UnitId>(unit)}});
+      names.push_back(grid_.units[unit].name);
+    }
+  }
+  access_.plant.send_request(request);
+  return names;
+}
+
+void StandIn::black_start_unit(const std::string& name) const {
+  const UnitId unit = find_unit(name, false);
+  if (grid_[unit].kind != UnitKind::generator) {
+    throw InputError("unit {} is not a synchronous generator, so it cannot energize a bus", name);
+  }
+  if (is_energized(unit)) {
+    throw InputError("the substation of unit {} has voltage; use `zomara start`", name);
+  }
+  apply_event(BlackStart{unit});
+}
+
+void StandIn::open_lines(const std::vector<std::string>& names) const {
+  SchedulePlantEvents request;
+  for (const std::string& name : names) {
+    request.events.push_back({GridTime(), LineSwitching{find_line(name), /*is_open=*/true}});
+  }
+  access_.plant.send_request(request);
+}
+
+void StandIn::close_line(const std::string& name) const {
+  constexpr Duration timeout = 60s;
+  const std::size_t line = find_line(name);
+  apply_event(Synchronization{line});
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout; is_line_open(line);
+       std::this_thread::sleep_for(5 * sample_period)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      apply_event(LineSwitching{line, /*is_open=*/true});
+      throw InputError("line {} stays open: its islands were not in phase within {} s", name,
+                       timeout / 1s);
+    }
+  }
+}
+
+std::size_t StandIn::find_line(const std::string& name) const {
+  const std::optional<std::size_t> line = find_by_name<std::size_t>(grid_.lines, name);
+  if (!line) {
+    throw InputError("unknown line \"{}\"", name);
+  }
+  return *line;
+}
+
+bool StandIn::is_line_open(std::size_t line) const {
+  return std::ranges::count(access_.plant.send_request(GetNetworkStatus{}).open_lines, line) > 0;
+}
+
+bool StandIn::is_energized(UnitId unit) const {
+  return access_.plant.send_request(GetNetworkStatus{}).is_energized.at(to_index(grid_[unit].bus));
 }
 
 std::vector<std::string> StandIn::fail_relays(const std::string& selector, EventType type) const {

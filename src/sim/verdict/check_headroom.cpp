@@ -17,6 +17,8 @@ constexpr int telemetry_lag_s = 10;
 constexpr double max_step_interval_s = 15;
 /// A step may wait until frequency is in the inner half of the steady band.
 constexpr double step_band_margin_hz = -0.11;
+/// The hold time of a restore, and the margin within which a refusal is right too.
+constexpr double certain_hold_s = 33;
 
 double get_spare_mw(const FrequencyRow& row, double share) {
   return row.headroom_mw - share * row.capacity_mw;
@@ -88,18 +90,27 @@ void check_completion(const RecordIndex& run, const CommandRow& request,
            command.sent_s <= end_s;
   });
   if (is_stopped || end_s > run.scenario.duration_s ||
-      run.exceeds_server_budget(request.sent_s, end_s) ||
-      run.has_unobservable_substation(request.sent_s, end_s)) {
+      run.exceeds_server_budget(request.sent_s, end_s)) {
     return;
   }
   for (const BreakerRows& openings :
        run.group_by_island(list_unrestored(run, request, end_s), end_s)) {
     const BusId bus = run.get_bus(openings.front()->feeder);
+    if (run.has_unobservable_substation(request.sent_s, end_s, bus)) {
+      continue;
+    }
+    // Once the grid has divided, the acceptance may have been for another island or substation.
+    const auto is_in_scope = [&](const BreakerRow* opening) {
+      const BusId own_bus = run.get_bus(opening->feeder);
+      return run.islands.find_island(own_bus, request.sent_s) == nullptr ||
+             run.is_steady(request.sent_s - certain_hold_s, request.sent_s, -band_margin_hz,
+                           own_bus);
+    };
     const bool is_steady =
         run.is_steady(request.sent_s, end_s, -band_margin_hz, bus) &&
         run.is_steady(end_s - max_step_interval_s / 2, end_s, step_band_margin_hz, bus);
     const auto operable_count = std::ranges::count_if(openings, [&](const BreakerRow* opening) {
-      return !run.has_fault(opening->feeder, opening->time_s, end_s);
+      return !run.has_fault(opening->feeder, opening->time_s, end_s) && is_in_scope(opening);
     });
     const double restorable_mw = get_restorable_mw(run, bus, request.sent_s, end_s);
     if (is_steady && operable_count > 0 && can_restore_each(openings, restorable_mw)) {

@@ -114,16 +114,44 @@ bool is_closing_steady(const RecordIndex& run, const CommandRow& request,
   return has_steady_island;
 }
 
-/// True if an island with one of `openings` still open has certainly been steady for long enough.
+/// True if an island with one of `openings` still open has certainly been steady for long enough,
+/// and all of its breakers could be read.
 bool has_restorable_island(const RecordIndex& run, const CommandRow& request,
                            BreakerRows openings) {
   std::erase_if(openings,
                 [&](const BreakerRow* row) { return !run.is_open(row->feeder, request.sent_s); });
   return std::ranges::any_of(
       run.group_by_island(openings, request.sent_s), [&](const BreakerRows& island) {
+        const BusId bus = run.get_bus(island.front()->feeder);
         return run.is_steady(request.sent_s - steady_hold_s - refusal_margin_s, request.received_s,
-                             -band_margin_hz, run.get_bus(island.front()->feeder));
+                             -band_margin_hz, bus) &&
+               !run.has_unobservable_substation(request.sent_s - refusal_margin_s,
+                                                request.received_s, bus);
       });
+}
+
+/// Returns the openings of each island in which a breaker closed between `request` and the next
+/// one. If none closed, it returns those of every island.
+std::vector<BreakerRows> list_restored_islands(const RecordIndex& run, const CommandRow& request,
+                                               const BreakerRows& openings) {
+  double end_s = infinite_s;
+  for (const CommandRow& other : run.record.commands) {
+    if (other.type == "restore" && other.sent_s > request.sent_s &&
+        other.is_accepted.value_or(true)) {
+      end_s = std::min(end_s, std::max(other.sent_s, request.received_s));
+    }
+  }
+  const auto has_closed = [&](const BreakerRow* opening) {
+    return run.is_open(opening->feeder, request.sent_s) &&
+           run.has_position(opening->feeder, false, request.sent_s, end_s);
+  };
+  std::vector<BreakerRows> islands = run.group_by_island(openings, request.sent_s);
+  if (std::ranges::any_of(openings, has_closed)) {
+    std::erase_if(islands, [&](const BreakerRows& island) {
+      return std::ranges::none_of(island, has_closed);
+    });
+  }
+  return islands;
 }
 
 /// `openings` are those before `request`, and there is at least one.
@@ -134,13 +162,17 @@ void check_acceptance(const RecordIndex& run, const CommandRow& request,
     violations.add_violation("not_steady", "{} before frequency had been steady for {} s", label,
                              steady_hold_s);
   }
-  if (!is_log_complete(run.record, openings, request.received_s)) {
-    violations.add_violation("incomplete_log", "{} with an incomplete log", label);
-  }
-  for (const Substation& substation : run.grid.substations) {
-    if (run.is_unreachable(substation, openings.back()->time_s, request.received_s)) {
-      violations.add_violation("unread_substation", "{} with {} unreachable since the incident",
-                               label, substation.name);
+  for (const BreakerRows& island : list_restored_islands(run, request, openings)) {
+    if (!is_log_complete(run.record, island, request.received_s)) {
+      violations.add_violation("incomplete_log", "{} with an incomplete log", label);
+    }
+    for (const Substation& substation : run.grid.substations) {
+      if (run.islands.is_connected(run.get_bus(island.front()->feeder), substation.bus,
+                                   request.sent_s) &&
+          run.is_unreachable(substation, island.back()->time_s, request.received_s)) {
+        violations.add_violation("unread_substation", "{} with {} unreachable since the incident",
+                                 label, substation.name);
+      }
     }
   }
   const double deadline_s = request.received_s + start_deadline_s;
@@ -169,9 +201,8 @@ bool may_refuse(const RecordIndex& run, const Requests& requests, const CommandR
   if (is_impossible && (is_repeated || server_fault_count > 0)) {
     return true;
   }
-  return request.reason == "no_headroom" ||
-         run.has_unobservable_substation(request.sent_s - refusal_margin_s, request.received_s) ||
-         server_fault_count > 1 || !has_restorable_island(run, request, openings);
+  return request.reason == "no_headroom" || server_fault_count > 1 ||
+         !has_restorable_island(run, request, openings);
 }
 
 void check_request(const RecordIndex& run, const Requests& requests, const CommandRow& request,
@@ -230,8 +261,17 @@ void check_restore(const RecordIndex& run, ViolationList& violations) {
   }
   check_headroom(run, requests, violations);
   for (const BreakerRow& row : run.record.breakers) {
-    if (row.operation == BreakerOperation::close && !is_authorized(run, requests, row) &&
-        !run.is_local_switching(row)) {
+    if (row.operation != BreakerOperation::close || run.is_local_switching(row)) {
+      continue;
+    }
+    if (run.get_frequency_range(row.time_s - steady_hold_s + closing_margin_s,
+                                row.time_s - closing_margin_s, run.get_bus(row.feeder))
+            .min_hz == 0) {
+      violations.add_violation("closed_without_supply",
+                               "{} closed at {:.2f} s, within {} s of a loss of voltage",
+                               run.get_name(row.feeder), row.time_s, steady_hold_s);
+    }
+    if (!is_authorized(run, requests, row)) {
       violations.add_violation("unauthorized_close",
                                "{} closed at {:.2f} s without an accepted restore",
                                run.get_name(row.feeder), row.time_s);

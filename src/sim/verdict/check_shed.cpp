@@ -49,6 +49,18 @@ bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
           (is_under_frequency && may_have_deficit(run, bus, time_s)));
 }
 
+/// True if an operator had asked to open dead feeders, and that of `opening` had no voltage.
+bool is_requested_dead_opening(const RecordIndex& run, const BreakerRow& opening) {
+  constexpr double last_sample_age_s = 0.1;
+  const auto is_request = [&](const ScenarioEvent& event) {
+    return event.type == EventType::open_dead && event.at_s < opening.time_s;
+  };
+  return std::ranges::any_of(run.scenario.events, is_request) &&
+         run.get_frequency_range(opening.command_time_s - last_sample_age_s, opening.command_time_s,
+                                 run.get_bus(opening.feeder))
+                 .min_hz == 0;
+}
+
 void check_causes(const RecordIndex& run, ViolationList& violations) {
   const std::vector<ScenarioEvent>& events = run.scenario.events;
   const auto first_shed = std::ranges::find(events, EventType::manual_shed, &ScenarioEvent::type);
@@ -57,7 +69,8 @@ void check_causes(const RecordIndex& run, ViolationList& violations) {
     const bool is_automatic = opening->mode != TripMode::operator_command;
     const bool follows_manual_shed =
         first_shed != events.end() && first_shed->at_s < opening->time_s;
-    if (!is_automatic && !follows_manual_shed && !run.is_local_switching(*opening)) {
+    if (!is_automatic && !follows_manual_shed && !run.is_local_switching(*opening) &&
+        !is_requested_dead_opening(run, *opening)) {
       violations.add_violation("unrequested_opening",
                                "{} opened in operator mode with no earlier manual_shed", name);
     }

@@ -235,10 +235,13 @@ bool RecordIndex::is_unreachable(const Substation& substation, double start_s, d
          std::ranges::all_of(substation.feeders, is_relay_unreachable);
 }
 
-bool RecordIndex::has_unobservable_substation(double start_s, double end_s) const {
+bool RecordIndex::has_unobservable_substation(double start_s, double end_s,
+                                              std::optional<BusId> bus) const {
   const auto is_faulty = [&](FeederId feeder) { return has_fault(feeder, start_s, end_s); };
   return std::ranges::any_of(grid.substations, [&](const Substation& substation) {
-    return !substation.feeders.empty() && std::ranges::all_of(substation.feeders, is_faulty);
+    return !substation.feeders.empty() && std::ranges::all_of(substation.feeders, is_faulty) &&
+           (islands.is_connected(bus, substation.bus, start_s) ||
+            islands.is_connected(bus, substation.bus, end_s));
   });
 }
 

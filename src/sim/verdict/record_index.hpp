@@ -96,7 +96,8 @@ class RecordIndex {
   /// True if each of the substation's relays is crashed, paused or cut off for the whole interval.
   bool is_unreachable(const Substation& substation, double start_s, double end_s) const;
   /// True if every relay of some substation has a fault at some instant of the interval.
-  bool has_unobservable_substation(double start_s, double end_s) const;
+  bool has_unobservable_substation(double start_s, double end_s,
+                                   std::optional<BusId> bus = {}) const;
 
   /// The largest number of servers of one role that are faulty at one instant of the interval.
   int count_server_faults(double start_s, double end_s) const;
