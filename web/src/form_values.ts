@@ -37,11 +37,15 @@ export function parseRequiredNumber(values: FormValues, field: NumberSpecificati
   return parseNumber({ [field.name]: "", ...values }, field)!;
 }
 
-/** Splits the field "feeders" at commas, semicolons and tabs, except in a double-quoted name. */
-export function parseFeeders({ feeders = "" }: FormValues) {
-  const names = [...feeders.matchAll(/ *"((?:[^"]|"")*)" *(?=[,;\t]|$)|[^,;\t]+/g)]
+/** Splits `list` at commas, semicolons and tabs, except in a double-quoted name. */
+export function splitNames(list: string) {
+  return [...list.matchAll(/ *"((?:[^"]|"")*)" *(?=[,;\t]|$)|[^,;\t]+/g)]
     .map(([text, quoted]) => (quoted?.replaceAll('""', '"') ?? text).trim())
     .filter(Boolean);
+}
+
+export function parseFeeders({ feeders = "" }: FormValues) {
+  const names = splitNames(feeders);
   if (names.length === 0) throw new Error("Feeders must name at least one feeder.");
   return names;
 }

@@ -3,6 +3,7 @@ import { useEffect, useMemo, useState } from "preact/hooks";
 import { RequestError } from "./api/client";
 import { AlarmsPage } from "./pages/alarms";
 import { IncidentsPage } from "./pages/incidents";
+import { IslandsPage } from "./pages/islands";
 import { LogPage } from "./pages/log";
 import { ManualShedPage } from "./pages/manual_shed";
 import { OverviewPage } from "./pages/overview";
@@ -13,6 +14,7 @@ import { TablePage } from "./pages/table";
 import { WhatIfPage } from "./pages/what_if";
 import { UnitsPage } from "./pages/units";
 import { DataAge, StaleBanner } from "./panels/data_age";
+import { IslandsBanner } from "./panels/islands";
 import { ShadowBanner, Summary } from "./panels/summary";
 import { usePoll } from "./polling";
 import { saveCoordinatorUrls, StatusContext, useSession, useStatus } from "./session";
@@ -26,6 +28,7 @@ const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearch
   ["#table", ["Table", TablePage]],
   ["#units", ["Units", UnitsPage]],
   ["#restore", ["Restore", RestorePage]],
+  ["#islands", ["Islands", IslandsPage]],
   ["#shed", ["Manual shed", ManualShedPage]],
   ["#what-if", ["What if", WhatIfPage]],
   ["#settings", ["Settings", SettingsPage]],
@@ -98,6 +101,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
         <StaleBanner error={error} />
         <ReloadBanner />
         <ShadowBanner />
+        <IslandsBanner />
         <Summary />
       </header>
       {route.page}

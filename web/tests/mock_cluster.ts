@@ -83,6 +83,7 @@ export class MockCluster {
       frequency_hz: 60,
       frequency_state: "steady",
       steady_duration_s: 100,
+      island_count: 1,
       fleet,
       table: {
         version: 7,

@@ -70,6 +70,9 @@ export function makeFleet(feederCount: number): Schemas["FleetTotals"] {
     shed_mw: 0,
     estimated_shed_count: 0,
     shed_customer_count: 0,
+    dead_count: 0,
+    dead_mw: 0,
+    dark_customer_count: 0,
   };
 }
 

@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import type { Query } from "../api/client";
 import type { Schemas } from "../api/types";
 import type { Command } from "../commands";
 import { Badge } from "../components/badge";
@@ -84,29 +85,36 @@ function InterlockItem({
   );
 }
 
-function makeRestoreCommand(values: FormValues): Command {
+/** While the grid is divided, a command covers only `island`, whose interlocks the page shows. */
+function makeRestoreCommand(values: FormValues, island?: string): Command {
+  const area = island === undefined ? "" : ` in island ${island}`;
   const command = {
     path: "/restore",
     confirmation:
       "This closes breakers in steps: protected feeders first, then the highest price. Tagged feeders stay open.",
   };
-  if (values.scope === "all") return { ...command, title: "Restore all shed feeders" };
+  if (values.scope === "all")
+    return {
+      ...command,
+      title: `Restore all shed feeders${area}`,
+      body: island === undefined ? undefined : { island },
+    };
   if (values.scope === "mw") {
     const mw = parseRequiredNumber(values, amountField);
-    return { ...command, title: `Restore up to ${mw} MW`, body: { mw } };
+    return { ...command, title: `Restore up to ${mw} MW${area}`, body: { mw, island } };
   }
   const feeders = parseFeeders(values);
   return { ...command, title: `Restore ${feeders.join(", ")}`, body: { feeders } };
 }
 
 /** Stays enabled while an interlock blocks: the leader decides, and audits its refusal. */
-function RestoreForm() {
+function RestoreForm({ island }: { island?: string }) {
   const [scope, setScope] = useState("all");
   return (
     <CommandForm
       submitLabel="Restore"
       makeCommand={(values) => ({
-        ...makeRestoreCommand(values),
+        ...makeRestoreCommand(values, island),
         onAccepted: () => setScope("all"),
       })}
     >
@@ -141,11 +149,31 @@ function RemainingLoad() {
   );
 }
 
-function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
+function IslandSelector({ island }: { island: string }) {
+  const islands = useResource<Schemas["IslandPage"]>("/islands").data?.items ?? [];
+  const names = new Set([
+    ...islands.filter((row) => !row.is_dead).map((row) => row.island),
+    island,
+  ]);
+  return (
+    <SelectField
+      label="Island"
+      value={island}
+      options={[...names].map((name) => [name, name])}
+      onSelect={(name) => (location.hash = `#restore?${new URLSearchParams({ island: name })}`)}
+    />
+  );
+}
+
+function RestoreSteps({ poll, query }: { poll: Poll<Schemas["RestoreState"]>; query: Query }) {
   const state = poll.data;
   return (
     <div class="steps">
-      <Panel title="1. Check the interlocks" poll={poll}>
+      <Panel
+        title="1. Check the interlocks"
+        poll={poll}
+        controls={state?.island && <IslandSelector island={state.island} />}
+      >
         <ul class="items">
           {state?.interlocks.map((interlock) => (
             <InterlockItem key={interlock.name} interlock={interlock} state={state} />
@@ -155,7 +183,7 @@ function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
       <PagedPanel
         title="2. Review the open feeders"
         path="/restore"
-        query={{ feeder_limit: 0 }}
+        query={{ ...query, feeder_limit: 0 }}
         columns={columns}
         getKey={(row) => row.feeder}
         emptyText="No relay has read an open breaker."
@@ -168,7 +196,7 @@ function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
         }
       />
       <Panel title="3. Restore" poll={poll}>
-        <RestoreForm />
+        <RestoreForm island={state ? (state.island ?? undefined) : query.island?.toString()} />
         <ProgramProgress name="Restore" program={state?.restore}>
           <RemainingLoad />
         </ProgramProgress>
@@ -177,11 +205,17 @@ function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
   );
 }
 
-export function RestorePage() {
-  const poll = useResource<Schemas["RestoreState"]>("/restore", { limit: 0, feeder_limit: 100 });
+export function RestorePage({ parameters }: { parameters: URLSearchParams }) {
+  const island = parameters.get("island");
+  const query: Query = island === null ? {} : { island };
+  const poll = useResource<Schemas["RestoreState"]>("/restore", {
+    ...query,
+    limit: 0,
+    feeder_limit: 100,
+  });
   return (
     <main class="restore">
-      <RestoreSteps poll={poll} />
+      <RestoreSteps poll={poll} query={query} />
       <TagsPanel />
       <FieldChecksPanel
         neededSubstations={

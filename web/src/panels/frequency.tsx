@@ -13,7 +13,10 @@ const WINDOW_S = 120;
 const OVERLAP_S = 1;
 
 function MissingMeasurement({ lastSample }: { lastSample?: Sample }) {
-  if (useStatus().status.frequency_hz !== null || !lastSample) return null;
+  const { status } = useStatus();
+  if (status.island_count > 1)
+    return <Badge severity="warning">Mean and range of all islands</Badge>;
+  if (status.frequency_hz !== null || !lastSample) return null;
   return (
     <Badge severity="warning">
       Not live: the chart ends at {formatTimeOfDay(lastSample.timeS)}

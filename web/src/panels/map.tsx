@@ -57,18 +57,22 @@ interface BusMarkerProps {
   name: string;
   point: Point;
   labelOffset: Point;
-  fleet?: FleetTotals;
+  state?: Schemas["BusState"];
   units: string[];
 }
 
-function BusMarker({ name, point, labelOffset, fleet, units }: BusMarkerProps) {
+function BusMarker({ name, point, labelOffset, state, units }: BusMarkerProps) {
+  const fleet = state?.fleet;
+  const supply = state?.is_dead ? "Dead." : state?.island && `Island ${state.island}.`;
   const openCount = fleet ? fleet.open_count + fleet.last_known_open_count : 0;
   const squareSizePx = 2 * RADIUS_PX + 6;
   return (
     <a href={`#table?${new URLSearchParams({ search: name })}`} aria-label={name}>
       <g transform={`translate(${point.x} ${point.y})`}>
         <title>
-          {[name, fleet && describeFleet(fleet), units.join(", ")].filter(Boolean).join("\n")}
+          {[name, supply, fleet && describeFleet(fleet), units.join(", ")]
+            .filter(Boolean)
+            .join("\n")}
         </title>
         {units.length > 0 && (
           <rect
@@ -78,7 +82,10 @@ function BusMarker({ name, point, labelOffset, fleet, units }: BusMarkerProps) {
             height={squareSizePx}
           />
         )}
-        <circle class={fleet && hasUnarmedRelay(fleet) ? "warning" : undefined} r={RADIUS_PX} />
+        <circle
+          class={state?.is_dead ? "dead" : fleet && hasUnarmedRelay(fleet) ? "warning" : undefined}
+          r={RADIUS_PX}
+        />
         {fleet && openCount > 0 && (
           <circle
             class="open-share"
@@ -120,14 +127,21 @@ export function MapPanel() {
     const projected = projectBuses(grid.buses, { width, height });
     return [projected, placeLabels(projected, RADIUS_PX + 3)] as const;
   }, [grid, width, height]);
-  const fleets = new Map(poll.data?.items.map(({ bus, fleet }) => [bus, fleet]));
+  const states = new Map(poll.data?.items.map((state) => [state.bus, state]));
+  const getLineClass = ({ name, from_bus, to_bus }: Schemas["Line"]) => {
+    if (states.get(from_bus)?.island !== states.get(to_bus)?.island) return "island-boundary";
+    return outOfService.has(name) ? "out-of-service" : undefined;
+  };
   return (
     <Panel
       title="Substations"
       poll={poll}
       controls={
         <>
-          {[...fleets.values()].some(hasUnarmedRelay) && (
+          {poll.data?.items.some((state) => state.is_dead) && (
+            <Badge severity="critical">● dead</Badge>
+          )}
+          {poll.data?.items.some((state) => hasUnarmedRelay(state.fleet)) && (
             <Badge severity="warning">relay not armed</Badge>
           )}
           {outOfService.size > 0 && <Badge severity="advisory">- - out of service</Badge>} {legend}
@@ -141,7 +155,7 @@ export function MapPanel() {
             return (
               <line
                 key={line.name}
-                class={outOfService.has(line.name) ? "out-of-service" : undefined}
+                class={getLineClass(line)}
                 x1={from?.x}
                 y1={from?.y}
                 x2={to?.x}
@@ -155,7 +169,7 @@ export function MapPanel() {
               name={name}
               point={point}
               labelOffset={labelOffsets.get(name)!}
-              fleet={fleets.get(name)}
+              state={states.get(name)}
               units={grid.units.filter((unit) => unit.bus === name).map((unit) => unit.name)}
             />
           ))}

@@ -42,6 +42,15 @@ function classifyFrequency(
 function ShedTile({ status: { fleet, is_restoring, is_shedding } }: { status: Status }) {
   const openCount = fleet.open_count + fleet.last_known_open_count;
   const isUncertain = fleet.unknown_count > 0;
+  if (fleet.dead_count > 0)
+    return (
+      <Tile
+        label={`Load shed or dead${is_restoring ? ", restoring" : ""}`}
+        value={`about ${formatNumber(fleet.shed_mw + fleet.dead_mw, 1, "MW")}`}
+        detail={`${formatCount(fleet.dark_customer_count, "customer")} without supply`}
+        severity="critical"
+      />
+    );
   return (
     <Tile
       label={`Load shed${is_restoring ? ", restoring" : ""}${is_shedding ? ", shedding" : ""}`}
@@ -111,7 +120,7 @@ export function Summary() {
   return (
     <div class="summary">
       <Tile
-        label="Frequency"
+        label={status.island_count > 1 ? "Frequency, main island" : "Frequency"}
         value={formatNumber(status.frequency_hz, 3, "Hz")}
         {...classifyFrequency(status, grid)}
       />
