@@ -63,14 +63,20 @@ export function writeBatteryIsland(stateDirectory: string) {
   writeDeployment(stateDirectory);
 }
 
-function writeDeployment(stateDirectory: string) {
+/** Makes the stand-in's grid two areas of eight feeders, which the line Tie joins. */
+export function writeTwoAreas(stateDirectory: string) {
+  cpSync(`${buildDirectory}/../tests/data/two-areas`, `${stateDirectory}/grid`, { recursive: true });
+  writeDeployment(stateDirectory, 50);
+}
+
+function writeDeployment(stateDirectory: string, nominalHz = 60) {
   const gridDirectory = `${stateDirectory}/grid`;
   const servers = ["store", "coordinator", "concentrator"];
   const roles = JSON.stringify(["plant", "relay", ...servers, ...servers, ...servers]);
   const path = `${gridDirectory}/deployment.toml`;
   writeFileSync(
     path,
-    `grid = "."\nfault_injection = true\n[system]\nnominal_hz = 60\n` +
+    `grid = "."\nfault_injection = true\n[system]\nnominal_hz = ${nominalHz}\n` +
       `[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = 17400\nroles = ${roles}\n`,
   );
   execFileSync(program, ["init", path, "--output", `${stateDirectory}/zomara`]);

@@ -150,19 +150,16 @@ BusId parse_bus(const Grid& grid, std::string_view key, std::string_view name) {
 }
 
 std::vector<BusId> RequestBody::take_buses(const std::string& key, const Grid& grid) {
-  const std::optional<Json> names = take_value(key, "array");
-  if (!names) {
-    return {};
-  }
+  const auto indexes = take_indexes(key, grid.buses, "substations.csv");
   // An empty list would select every substation.
-  if (names->empty() || !std::all_of(names->begin(), names->end(), std::mem_fn(&Json::is_string))) {
-    throw InputError("{} must contain at least one name, and only names", key);
+  if (indexes && indexes->empty()) {
+    throw InputError("{} must name at least one substation", key);
   }
-  std::set<BusId> buses;
-  for (const std::string& name : names->get<std::set<std::string>>()) {
-    buses.insert(parse_bus(grid, key, name));
+  std::vector<BusId> buses;
+  for (const std::uint32_t index : indexes.value_or(std::vector<std::uint32_t>())) {
+    buses.push_back(BusId{index});
   }
-  return {buses.begin(), buses.end()};
+  return buses;
 }
 
 std::vector<std::uint64_t> RequestBody::take_ids(const std::string& key, std::size_t max_count) {

@@ -177,7 +177,10 @@ void BasicAcSystem<Real>::synchronize_unit(UnitId unit) {
 
 template <typename Real>
 void BasicAcSystem<Real>::black_start_unit(UnitId unit) {
-  const Unit& data = constants_->units[to_index(unit)];
+  Unit data = constants_->units[to_index(unit)];
+  // Droop alone is unstable on an unloaded machine. A black-start governor has derivative action
+  // that cancels the turbine's lag, with the usual filter of a tenth of that time.
+  data.turbine_time_s /= 10;
   const BusState& bus = buses_[to_index(data.bus)];
   if (!data.is_synchronous() || islands_[bus.island].has_machine) {
     return;

@@ -11,6 +11,8 @@ constexpr double max_closing_slip_hz = 0.033;
 
 /// It keeps both islands in the inner half of the steady band.
 constexpr double max_slip_hz = 0.08;
+/// It limits the bias while one island has no headroom.
+constexpr double max_integral_hz = 4 * max_slip_hz;
 
 // The time constants of the two loops. With a ratio of 4, they are critically damped.
 constexpr double slip_time_s = 0.5;
@@ -54,8 +56,11 @@ bool Synchronizer::match_phase(const Dynamics& dynamics, const DynamicsOutputs& 
   const double slip_hz = state.frequency_hz[from] - state.frequency_hz[to];
   const double target_hz = std::clamp(-angle_cycles / angle_time_s, -max_slip_hz, max_slip_hz);
   const double inertia_mw_s_per_hz = 2 * from_mw_s * to_mw_s / (from_mw_s + to_mw_s) / nominal_hz_;
-  set_bias(inertia_mw_s_per_hz *
-           std::clamp(target_hz - slip_hz, -2 * max_slip_hz, 2 * max_slip_hz) / slip_time_s);
+  const double error_hz = std::clamp(target_hz - slip_hz, -2 * max_slip_hz, 2 * max_slip_hz);
+  // The governors oppose a lasting slip, so the loop needs integral action.
+  integral_hz_ = std::clamp(integral_hz_ + error_hz * to_seconds(sample_period) / angle_time_s,
+                            -max_integral_hz, max_integral_hz);
+  set_bias(inertia_mw_s_per_hz * (error_hz + integral_hz_) / slip_time_s);
   return std::abs(angle_cycles) < max_angle_cycles && std::abs(slip_hz) < max_closing_slip_hz;
 }
 

@@ -32,6 +32,7 @@ class Synchronizer {
   Dispatcher& dispatcher_;
   Line line_;
   double nominal_hz_;
+  double integral_hz_ = 0;
   double bias_mw_ = 0;  ///< Added at `from_bus`, and subtracted at `to_bus`.
 };
 
