@@ -58,7 +58,12 @@ void BatteryRelief::add_frame(const GridFrame& frame, const DeficitEstimator& es
                            estimator.is_in_fault()  ? 1
                            : std::isnan(voltage_pu) ? 0
                                                     : std::abs(voltage_pu - 1)};
-    reading.meter.mw = estimator.is_meter_believed(unit) ? reading.meter.mw : NAN;
+    const BalanceContext context = estimator.get_context();
+    reading.is_online = context.units.is_online(unit, context.history.back().index);
+    if (!context.units.is_metered(context.history.back(), unit) ||
+        reading.meter.is_online != reading.is_online) {
+      reading.meter.mw = NAN;
+    }
     battery.is_armed = is_fresh && std::ranges::count(header.armed_units(), unit) > 0;
     BatteryTracker& tracker = battery.tracker;
     const double relief_mw = tracker.get_relief_mw();
@@ -133,13 +138,18 @@ void BatteryRelief::raise_relief(double mw) {
 }
 
 void BatteryRelief::lower_relief(double mw, SampleIndex first_index) {
-  mw = history_.empty() ? 0 : std::min(mw, history_.back().mw - find_relief_mw(first_index - 1));
-  if (mw <= 0) {
+  double adjustable_mw = 0;
+  for (const Battery& battery : batteries_) {
+    adjustable_mw += battery.tracker.is_heard() ? battery.tracker.get_offset_mw() : 0;
+  }
+  if (adjustable_mw == 0) {
     return;
   }
-  const double retained_share = 1 - mw / history_.back().mw;
+  mw = std::min({mw, adjustable_mw, history_.back().mw - find_relief_mw(first_index - 1)});
   for (Battery& battery : batteries_) {
-    battery.tracker.set_offset_mw(retained_share * battery.tracker.get_offset_mw());
+    if (BatteryTracker& tracker = battery.tracker; tracker.is_heard() && mw > 0) {
+      tracker.set_offset_mw((1 - mw / adjustable_mw) * tracker.get_offset_mw());
+    }
   }
   record_relief();
 }

@@ -76,9 +76,6 @@ void BatteryTracker::verify_response(const BatteryReading& reading) {
   if (share_ < min_share || (is_excessive && deviation_count_ >= min_deviation_count)) {
     offset_mw_ = 0;
   }
-  if (deviation_count_ == 0) {
-    held_mw_ = expected_mw_;
-  }
 }
 
 void BatteryTracker::add_reading(const BatteryReading& reading, bool is_commanding) {
@@ -89,18 +86,18 @@ void BatteryTracker::add_reading(const BatteryReading& reading, bool is_commandi
   if (meter.is_online) {
     reported_mw_ = std::max(meter.offset_mw, 0.0F);
     energy_mwh_ = meter.energy_mwh;
-    is_online_ = *meter.is_online;
+    peak_mw_ = reported_mw_ > 0 ? std::max(peak_mw_, reported_mw_) : 0;
+  } else if (!is_commanding) {
+    reported_mw_ -= std::min(reported_mw_, peak_mw_ * sample_period / offset_fade_time);
   }
-  if (is_complete && !is_online_) {
+  is_online_ = reading.is_online;
+  if (!is_online_) {
     lost_in_trip_mw_ += share_ * std::exchange(offset_mw_, 0);
     base_mw_ = NAN;
-  } else if (!is_heard()) {
-    offset_mw_ = held_mw_ = get_held_mw();
-    // With no command, the unit lets its offset fade.
-    held_mw_ -=
-        is_commanding ? 0 : std::min(held_mw_, unit_->max_mw * sample_period / offset_fade_time);
   } else if (!is_commanding && (failure_count_ == 0 || offset_mw_ > 0)) {
     offset_mw_ = reported_mw_;
+  } else if (!is_heard()) {
+    offset_mw_ = get_held_mw();
   }
   advance_model(reading.deviation_hz);
   if (!is_complete || !is_online_) {
@@ -113,7 +110,6 @@ void BatteryTracker::add_reading(const BatteryReading& reading, bool is_commandi
     base_mw_ = std::lerp(base_mw_, base_mw,
                          reading.voltage_error_pu < meter_error_share ? get_step_share(0.5) : 0);
     share_ = offset_mw_ == 0 ? 1 : share_;
-    held_mw_ = expected_mw_;
   } else {
     verify_response(reading);
   }

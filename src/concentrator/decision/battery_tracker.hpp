@@ -13,6 +13,7 @@ struct BatteryReading {
   double deviation_hz = 0;
   /// How far the voltage of its bus is from normal. A sag scales the reading. It is 1 in a fault.
   double voltage_error_pu = 0;
+  bool is_online = false;  ///< By the estimator, which needs a second signal for a trip.
 };
 
 /// One battery's commanded offset, and how much of it the battery is seen to deliver.
@@ -27,8 +28,8 @@ class BatteryTracker {
   void set_offset_mw(double mw) { offset_mw_ = mw; }
   double get_offset_mw() const { return offset_mw_; }
 
-  /// The part of the offset that should outlast a loss of the link: what has been verified.
-  double get_held_mw() const { return std::min(held_mw_, offset_mw_); }
+  /// The part of the offset that should outlast a loss of the link: what the unit has reported.
+  double get_held_mw() const { return std::min(reported_mw_, offset_mw_); }
 
   /// The part of the offset that the battery delivers, or is about to. A trip leaves it unchanged,
   /// because the estimator counts the trip as a loss.
@@ -60,7 +61,7 @@ class BatteryTracker {
   std::deque<double> offsets_mw_;  ///< Of the newest samples, oldest first.
   double offset_mw_ = 0;
   double reported_mw_ = 0;
-  double held_mw_ = 0;
+  double peak_mw_ = 0;  ///< Of `reported_mw_`. It sets the rate at which the unit lets that fade.
   double servo_mw_ = 0;
   double expected_mw_ = 0;  ///< The least of the offset that a working battery delivers by now.
   double ceiling_mw_ = 0;   ///< The most.

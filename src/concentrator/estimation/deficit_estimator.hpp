@@ -68,11 +68,6 @@ class DeficitEstimator {
   /// Whether the playback follows a forced oscillation.
   bool has_oscillation() const { return fitter_.has_oscillation(); }
 
-  /// At the newest sample.
-  bool is_meter_believed(std::size_t unit) const {
-    return get_context().units.is_metered(recorder_.get_history().back(), unit);
-  }
-
   bool is_in_fault() const {
     return !steps_.empty() && steps_.back().kind == PowerStep::Kind::fault;
   }

@@ -144,6 +144,32 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
   }
 }
 
+/// The model takes a commanded offset from the meter or, without one, from the nameplate's lags.
+void UnitSources::follow_command(BalanceSample& sample, const Unit& data, std::size_t unit,
+                                 bool is_upset) {
+  Record& record = units_[unit];
+  UnitValues& values = sample.units[unit];
+  if (values.meter.offset_mw != 0) {
+    record.last_commanded_index = sample.index + ShedSchedule::incident_count;
+  }
+  if (sample.index > record.last_commanded_index) {
+    record.commanded_mw = {};
+    return;
+  }
+  auto& [offset_mw, servo_mw, turbine_mw] = record.commanded_mw;
+  const auto get_step_share = [](double time_constant_s) {
+    return static_cast<float>(-std::expm1(-to_seconds(sample_period) / time_constant_s));
+  };
+  const float change_mw = (servo_mw - turbine_mw) * get_step_share(data.turbine_time_s);
+  turbine_mw += change_mw;
+  servo_mw += (offset_mw - servo_mw) * get_step_share(data.servo_time_s);
+  offset_mw = values.meter.is_online ? values.meter.offset_mw : offset_mw;
+  values.offset_mva = record.offset_mva += change_mw;
+  if (is_metered(sample, unit) && values.meter.is_online.value_or(false) && !is_upset) {
+    record.offset_mva += values.meter.mw - values.get_model_mw();
+  }
+}
+
 void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_upset) {
   BalanceSample& sample = history.back();
   const bool follows_gap =
@@ -159,20 +185,14 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
     Record& record = units_[unit];
     UnitValues& values = sample.units[unit];
-    if (history.size() > 1 && is_metered(history.end()[-2], unit) &&
+    const bool is_commanded = sample.index <= record.last_commanded_index;
+    if (history.size() > 1 && (is_commanded || is_metered(history.end()[-2], unit)) &&
         is_online(unit, sample.index)) {
       // The meter has already shown what telemetry now tells the model.
       record.offset_mva -=
           values.model.setpoint_mw - history.end()[-2].units[unit].model.setpoint_mw;
     }
-    if (values.meter.offset_mw != 0) {
-      record.last_commanded_index = sample.index + ShedSchedule::incident_count;
-    }
-    if (sample.index <= record.last_commanded_index && is_metered(sample, unit) &&
-        values.meter.is_online.value_or(false) && !is_upset) {
-      values.offset_mva = record.offset_mva;
-      record.offset_mva += values.meter.mw - values.get_model_mw();
-    }
+    follow_command(sample, grid.units[unit], unit, is_upset);
     values.offset_mva = record.offset_mva;
     if (is_metered(sample, unit)) {
       check_meter(history, grid, unit);
@@ -198,7 +218,7 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
       record.offset_mva +=
           (is_upset ? 0 : meter_gain) / (1 + 100 * error_ratio * error_ratio) *
           (std::complex(values.meter.mw, values.meter.mvar) - values.get_model_mva());
-    } else {
+    } else if (!is_commanded) {
       record.offset_mva.real(offset_retention * record.offset_mva.real());
     }
   }

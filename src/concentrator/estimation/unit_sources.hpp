@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <limits>
 
@@ -73,12 +74,15 @@ class UnitSources {
     SampleIndex trip_index = never;
     SampleIndex first_rejected_index = never;
     SampleIndex last_rejected_index = never;
-    /// Until then, a commanded offset may be moving the output, which the model does not know.
+    /// Until then, a commanded offset may be moving the output.
     SampleIndex last_commanded_index = 0;
+    /// The newest reported offset, and that after each of the unit's two lags.
+    std::array<float, 3> commanded_mw{};
     std::complex<float> offset_mva;
     PowerEstimate output_error;
   };
 
+  void follow_command(BalanceSample& sample, const Unit& data, std::size_t unit, bool is_upset);
   void check_meter(BalanceHistory& history, const Grid& grid, std::size_t unit);
 
   std::vector<Record> units_;

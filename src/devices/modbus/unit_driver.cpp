@@ -14,6 +14,9 @@ constexpr Duration min_connection_interval = 200ms;
 /// Three refreshes have failed by then. The battery then counts as empty.
 constexpr Duration fault_timeout = 3 * UnitDriver::refresh_period + response_timeout;
 
+/// Twice the error of a class 0.5 transducer.
+constexpr double stopped_share = 0.01;
+
 void check_response(const std::string& exception) {
   if (!exception.empty()) {
     throw ModbusError(exception);
@@ -53,7 +56,9 @@ void UnitDriver::complete_sample(UnitSample& sample) {
   const GridTime now = get_time_();
   const std::scoped_lock lock(mutex_);
   frequency_hz_ = sample.frequency_hz;
-  if (sample.status == UnitStatus::offline) {
+  // A failed contact alone must not stop the relief.
+  if (sample.status == UnitStatus::offline &&
+      std::abs(sample.output_mw) < stopped_share * unit_.max_mw) {
     latch_.clear_offset();
   }
   sample.offset_mw = static_cast<float>(latch_.get_offset_mw(now));
