@@ -19,7 +19,10 @@ class CutPlanner {
   /// Whether a round may be needed soon.
   bool is_disturbed(const DeficitEstimator& estimator) const;
 
-  bool is_shedding() const { return incident_.phase == IncidentDeficit::Phase::shedding; }
+  /// Whether it is shedding a loss from before sample `index`.
+  bool has_loss_before(SampleIndex index) const {
+    return incident_.phase == IncidentDeficit::Phase::shedding && incident_.first_index < index;
+  }
 
   /// Whether the newest sample has released a loss.
   bool has_new_loss(const DeficitEstimator& estimator) const;

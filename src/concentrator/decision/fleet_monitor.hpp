@@ -29,6 +29,11 @@ class FleetMonitor {
   bool handle_update(GridTime now, std::uint32_t sender, const wire::FactUpdate& update,
                      Outbox& outbox);
 
+  /// Returns false for an invalid message.
+  bool handle_line_positions(GridTime now, NodeId sender, const wire::LinePositions& positions) {
+    return islands_.get_line_positions().add_positions(now, sender, positions);
+  }
+
   void handle_timer(GridTime now, Outbox& outbox);
 
   /// Whether the frequency of `bus` contradicts the other buses.

@@ -97,13 +97,17 @@ void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& defi
                         .extra_mw = std::max(0.0, aim_mw - size.mean_mw)});
 }
 
-std::optional<GridSplit> IslandMonitor::add_frame(const GridFrame& frame) {
+std::optional<GridSplit> IslandMonitor::add_frame(const GridFrame& frame,
+                                                  const ReportedLines& reported_lines) {
   const GridFrame own_frame = grid_.restrict_frame(frame);
   estimator_.add_frame(own_frame);
   batteries_.add_frame(own_frame, estimator_);
   excluded_deviation_hz_ =
       find_excluded_deviation_hz(grid_.get_grid(), estimator_.get_trace(), own_frame.buses);
-  return detector_.add_frame(own_frame, estimator_, open_lines_);
+  const std::optional<SplitFinding> finding =
+      detector_.add_frame(own_frame, estimator_, open_lines_, grid_.restrict_lines(reported_lines));
+  return finding ? std::optional(size_split(estimator_, *finding, schedule_.jump_count))
+                 : std::nullopt;
 }
 
 std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,

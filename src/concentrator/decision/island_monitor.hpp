@@ -26,7 +26,7 @@ class IslandMonitor {
   void add_split(SampleIndex onset_index, const IslandDeficit& deficit, bool follows_loss);
 
   /// Returns a split of this island, whose sides are by its own buses.
-  std::optional<GridSplit> add_frame(const GridFrame& frame);
+  std::optional<GridSplit> add_frame(const GridFrame& frame, const ReportedLines& reported_lines);
 
   /// Call it after new frames. Returns a round that lacks its times, if one is needed.
   std::optional<wire::IncidentSummary> plan_round(GridTime now, const ShedLedger& ledger,
@@ -46,7 +46,7 @@ class IslandMonitor {
     return estimator_.has_samples() && planner_.is_disturbed(estimator_);
   }
   bool has_machine() const;
-  bool is_shedding() const { return planner_.is_shedding(); }
+  bool has_loss_before(SampleIndex index) const { return planner_.has_loss_before(index); }
   bool has_new_loss() const { return planner_.has_new_loss(estimator_); }
   const IslandGrid& get_grid() const { return grid_; }
   const DeficitEstimator& get_estimator() const { return estimator_; }

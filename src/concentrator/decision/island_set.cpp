@@ -64,13 +64,18 @@ std::unique_ptr<IslandMonitor> IslandSet::make_monitor(std::vector<std::size_t> 
 
 void IslandSet::add_frame(GridFrame frame) {
   frames_.push_back(std::move(frame));
-  while (frames_.back().buses.index - frames_.front().buses.index >
-         SplitDetector::reference_count) {
+  while (frames_.back().buses.index - frames_.front().buses.index > reference_count) {
     frames_.pop_front();
+  }
+  ReportedLines reported_lines;
+  for (const auto& [line, time] :
+       line_positions_.list_open_lines(to_sample_time(get_newest_index()))) {
+    reported_lines.emplace(line, to_sample_index(time));
   }
   // A split appends an island, which has the frame already.
   for (std::size_t index = 0, count = monitors_.size(); index < count; ++index) {
-    if (const std::optional<GridSplit> split = monitors_[index]->add_frame(frames_.back());
+    if (const std::optional<GridSplit> split =
+            monitors_[index]->add_frame(frames_.back(), reported_lines);
         split && monitors_.size() < max_island_count) {
       split_island(index, *split);
     }
@@ -83,14 +88,15 @@ void IslandSet::add_frame(GridFrame frame) {
 
 void IslandSet::split_island(std::size_t index, const GridSplit& split) {
   const std::unique_ptr<IslandMonitor> parent = std::move(monitors_[index]);
+  const bool follows_loss = parent->has_loss_before(split.before_index);
   std::array<std::vector<std::size_t>, 2> buses;
   for (std::size_t bus = 0; bus < split.sides.size(); ++bus) {
     buses.at(split.sides[bus]).push_back(parent->get_grid().get_buses()[bus]);
   }
   monitors_[index] = make_monitor(std::move(buses[0]), *parent);
-  monitors_[index]->add_split(split.onset_index, split.deficits[0], parent->is_shedding());
+  monitors_[index]->add_split(split.onset_index, split.deficits[0], follows_loss);
   monitors_.push_back(make_monitor(std::move(buses[1]), *parent));
-  monitors_.back()->add_split(split.onset_index, split.deficits[1], parent->is_shedding());
+  monitors_.back()->add_split(split.onset_index, split.deficits[1], follows_loss);
 }
 
 void IslandSet::join_islands() {

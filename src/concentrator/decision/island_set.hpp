@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/protocol/line_positions.hpp"
 #include "concentrator/decision/island_monitor.hpp"
 #include "concentrator/islands/rejoin_detector.hpp"
 
@@ -21,6 +22,8 @@ class IslandSet {
 
   /// The other functions need a model and a header.
   bool is_ready() const { return monitors_.front()->get_estimator().is_ready(); }
+
+  LinePositionTable& get_line_positions() { return line_positions_; }
 
   void add_frame(GridFrame frame);
   SampleIndex get_newest_index() const { return frames_.back().buses.index; }
@@ -51,6 +54,7 @@ class IslandSet {
   wire::GridModel model_;
   wire::TableHeader header_;
   std::deque<GridFrame> frames_;  ///< From which a new island starts its playback.
+  LinePositionTable line_positions_;
   Monitors monitors_;
   RejoinDetector ties_;
 };

@@ -30,6 +30,9 @@ class DeficitEstimator {
   /// `first_index`, `size`, `supply_mw` and `extra_mw`, and the estimator needs a sample.
   void add_split(PowerStep step);
 
+  /// The unit still runs, whatever the flows or its meter have shown.
+  void refute_trip(std::uint32_t unit);
+
   /// The sum of the steps that ended at most a fault's duration before sample `index`, or later.
   PowerEstimate sum_recent_steps(SampleIndex index) const;
 

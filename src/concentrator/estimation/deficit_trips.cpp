@@ -100,6 +100,21 @@ bool DeficitEstimator::erase_inferred_trips(SampleIndex index) {
          }) > 0;
 }
 
+void DeficitEstimator::refute_trip(std::uint32_t unit) {
+  const auto trip = std::ranges::find(trips_.rbegin(), trips_.rend(), unit, &TrippedUnit::unit);
+  const SampleIndex index = trip->index;
+  if (!trip->is_inferred) {
+    recorder_.reject_meter(unit, index - 1);
+  }
+  trips_.erase(std::prev(trip.base()));
+  recorder_.get_units().set_trip(unit, std::nullopt);
+  swing_model_->set_trip(unit, std::nullopt);
+  for (PowerStep& step : steps_) {
+    step.has_trip &= std::ranges::count(trips_, step.first_index, &TrippedUnit::index) > 0;
+  }
+  fit_steps();
+}
+
 void DeficitEstimator::remove_inferred_trips(SampleIndex index) {
   if (erase_inferred_trips(index)) {
     for (PowerStep& step : steps_) {

@@ -16,6 +16,11 @@ double get_setpoint_mw(const UnitValues& values) {
 
 }  // namespace
 
+const BalanceSample& get_reference(const BalanceHistory& history) {
+  return *std::ranges::lower_bound(history, history.back().index - reference_count, {},
+                                   &BalanceSample::index);
+}
+
 IslandBalance::IslandBalance(const BalanceContext& context, std::vector<std::uint8_t> sides,
                              const BalanceSample& reference)
     : context_(context), sides_(std::move(sides)), reference_(reference) {
@@ -107,6 +112,17 @@ std::array<PowerEstimate, 2> IslandBalance::estimate_imbalances(SampleIndex inde
     }
   }
   return deficits;
+}
+
+std::array<double, 2> IslandBalance::sum_tripped_mw(SampleIndex index) const {
+  std::array<double, 2> tripped_mw{};
+  for (std::size_t unit = 0; unit < reference_.units.size(); ++unit) {
+    if (context_.units.is_online(unit, index) &&
+        !context_.units.is_online(unit, context_.history.back().index)) {
+      tripped_mw.at(get_side(unit)) += get_setpoint_mw(reference_.units[unit]);
+    }
+  }
+  return tripped_mw;
 }
 
 }  // namespace zomara

@@ -6,6 +6,11 @@
 
 namespace zomara {
 
+/// A side's exchange is compared with that of this many samples earlier, before any line opened.
+inline constexpr int reference_count = count_samples(2500ms);
+
+const BalanceSample& get_reference(const BalanceHistory& history);
+
 /// The power balance of each of two sides of a grid.
 class IslandBalance {
  public:
@@ -24,6 +29,9 @@ class IslandBalance {
   /// By side: its losses and the feeders that were closed at sample `index`, less the setpoints of
   /// the units that still run. No sample of the disturbance sizes it.
   std::array<PowerEstimate, 2> estimate_imbalances(SampleIndex index) const;
+
+  /// By side: the setpoints of the units that have tripped after sample `index`.
+  std::array<double, 2> sum_tripped_mw(SampleIndex index) const;
 
   /// An upper bound of the unmetered generation of both sides.
   double get_supply_mw() const { return supply_mw_; }

@@ -102,6 +102,17 @@ GridFrame IslandGrid::restrict_frame(const GridFrame& frame) const {
   return result;
 }
 
+ReportedLines IslandGrid::restrict_lines(const ReportedLines& lines) const {
+  ReportedLines result;
+  for (const auto& [line, index] : lines) {
+    if (const auto own = std::ranges::lower_bound(lines_, line);
+        own != lines_.end() && *own == line) {
+      result.emplace(own - lines_.begin(), index);
+    }
+  }
+  return result;
+}
+
 UnreadLoad IslandGrid::restrict_load(UnreadLoad load) const {
   for (const auto& [bus, mw] : std::exchange(load.bus_mw, {})) {
     load.bus_mw[indexes_[bus].value()] = mw;

@@ -6,6 +6,9 @@
 
 namespace zomara {
 
+/// By line: the first sample at which a device reported it open.
+using ReportedLines = std::map<std::uint32_t, SampleIndex>;
+
 /// Some of the buses of a grid, as a grid of their own. Units keep their indexes, and those
 /// elsewhere are offline, so an estimator needs no other change.
 class IslandGrid {
@@ -24,6 +27,7 @@ class IslandGrid {
   wire::TableHeader restrict_header(wire::TableHeader header, const wire::GridModel& whole_model,
                                     const GridFrame& whole_frame) const;
   GridFrame restrict_frame(const GridFrame& frame) const;
+  ReportedLines restrict_lines(const ReportedLines& lines) const;
   UnreadLoad restrict_load(UnreadLoad load) const;
 
  private:

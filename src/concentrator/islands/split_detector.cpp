@@ -1,9 +1,6 @@
 #include "concentrator/islands/split_detector.hpp"
 
 #include <numbers>
-#include <numeric>
-
-#include <boost/pending/disjoint_sets.hpp>
 
 #include "model/ac/parameters.hpp"
 
@@ -26,84 +23,22 @@ constexpr double error_sigmas = 3;
 constexpr float max_dead_pu = 0.1F;
 constexpr int min_dead_count = count_samples(200ms);
 
-const BalanceSample& get_reference(const BalanceHistory& history) {
-  return *std::ranges::lower_bound(history, history.back().index - SplitDetector::reference_count,
-                                   {}, &BalanceSample::index);
+/// Whether a side exchanges almost nothing, although its imbalance shows that it did.
+bool has_exchange_ended(PowerEstimate exported, PowerEstimate imbalance) {
+  return std::abs(exported.mean_mw) + error_sigmas * exported.sigma_mw <
+         std::abs(imbalance.mean_mw) / 2;
 }
 
-std::vector<bool> list_machine_buses(const BalanceContext& context) {
-  const Grid& grid = context.grid;
-  std::vector<bool> has_machine(grid.buses.size());
-  for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
-    if (grid.units[unit].is_synchronous() &&
-        context.units.is_online(unit, context.history.back().index)) {
-      has_machine[to_index(grid.units[unit].bus)] = true;
+std::vector<const Line*> list_closed_lines(const Grid& grid,
+                                           std::span<const std::uint32_t> open_lines,
+                                           const ReportedLines& reported_lines = {}) {
+  std::vector<const Line*> lines;
+  for (std::uint32_t index = 0; index < grid.lines.size(); ++index) {
+    if (!std::ranges::binary_search(open_lines, index) && !reported_lines.contains(index)) {
+      lines.push_back(&grid.lines[index]);
     }
   }
-  return has_machine;
-}
-
-/// Joins the buses along the lines with the least slip, until two groups with machines remain.
-/// Returns nothing if only one has a machine.
-std::vector<std::uint8_t> group_buses(const BalanceContext& context,
-                                      const std::vector<std::pair<double, const Line*>>& slips) {
-  const Grid& grid = context.grid;
-  std::vector<bool> has_machine = list_machine_buses(context);
-  auto group_count = std::ranges::count(has_machine, true);
-  if (group_count < 2) {
-    return {};
-  }
-  const auto first_machine =
-      static_cast<std::size_t>(std::ranges::find(has_machine, true) - has_machine.begin());
-  boost::disjoint_sets_with_storage<> groups(grid.buses.size());
-  for (const auto& [slip_mw, line] : slips) {
-    const std::size_t from = groups.find_set<std::size_t>(to_index(line->from_bus));
-    const std::size_t to = groups.find_set<std::size_t>(to_index(line->to_bus));
-    const bool joins_machines = has_machine[from] && has_machine[to];
-    if (from != to && (!joins_machines || group_count > 2)) {
-      group_count -= joins_machines ? 1 : 0;
-      has_machine[from] = has_machine[to] = has_machine[from] || has_machine[to];
-      groups.link(from, to);
-    }
-  }
-  std::vector<std::uint8_t> sides;
-  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
-    sides.push_back(groups.find_set(bus) == groups.find_set(first_machine) ? 0 : 1);
-  }
-  return sides;
-}
-
-/// A bus with no reading may be on either side of an open line, and only its power shows which.
-void assign_unmeasured_buses(const BalanceContext& context, const std::vector<bool>& is_measured,
-                             std::vector<std::uint8_t>& sides) {
-  const BalanceSample& sample = context.history.back();
-  const Eigen::VectorXd injections_mw = sum_injections_mva(context, sample).real();
-  // Both sides balance once they are right. A faulty meter upsets one of them.
-  const std::array exports =
-      IslandBalance(context, sides, get_reference(context.history)).measure_exports(sample);
-  double import_mw = std::abs(exports[0].mean_mw) < std::abs(exports[1].mean_mw)
-                         ? -exports[0].mean_mw
-                         : exports[1].mean_mw;
-  while (true) {
-    std::optional<std::size_t> best_bus;
-    double best_import_mw = import_mw;
-    for (const Line& line : context.grid.lines) {
-      for (const std::size_t bus : {to_index(line.from_bus), to_index(line.to_bus)}) {
-        const double moved_import_mw =
-            import_mw + (sides[bus] == 0 ? 1 : -1) * injections_mw[static_cast<Eigen::Index>(bus)];
-        if (!is_measured[bus] && sides[to_index(line.from_bus)] != sides[to_index(line.to_bus)] &&
-            std::abs(moved_import_mw) < std::abs(best_import_mw) - 1e-3) {
-          best_bus = bus;
-          best_import_mw = moved_import_mw;
-        }
-      }
-    }
-    if (!best_bus) {
-      return;
-    }
-    sides[*best_bus] ^= 1U;
-    import_mw = best_import_mw;
-  }
+  return lines;
 }
 
 }  // namespace
@@ -113,6 +48,11 @@ double SplitDetector::compute_slip_mw(const Line& line, const BalanceSample& sam
                                       int count) const {
   const std::size_t from = to_index(line.from_bus);
   const std::size_t to = to_index(line.to_bus);
+  // The line across which machines slip poles has no voltage at either end.
+  if (std::max(sample.voltages_pu[static_cast<Eigen::Index>(from)],
+               sample.voltages_pu[static_cast<Eigen::Index>(to)]) < undervoltage_pu_) {
+    return 0;
+  }
   float lowest_hz = std::numeric_limits<float>::max();
   float highest_hz = -lowest_hz;
   for (auto reading = readings_.end() - count; reading != readings_.end(); ++reading) {
@@ -140,9 +80,10 @@ SampleIndex SplitDetector::find_onset(const Line& line) const {
   return std::prev(earlier)->index;
 }
 
-std::optional<GridSplit> SplitDetector::add_frame(const GridFrame& frame,
-                                                  const DeficitEstimator& estimator,
-                                                  std::span<const std::uint32_t> open_lines) {
+std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
+                                                     const DeficitEstimator& estimator,
+                                                     std::span<const std::uint32_t> open_lines,
+                                                     const ReportedLines& reported_lines) {
   const BalanceContext context = estimator.get_context();
   const BusFrame& buses = frame.buses;
   Reading& reading = readings_.emplace_back(Reading{buses.index, buses.deviations_hz});
@@ -160,23 +101,81 @@ std::optional<GridSplit> SplitDetector::add_frame(const GridFrame& frame,
       context.history.back().index != buses.index) {
     return std::nullopt;
   }
+  const std::vector<const Line*> lines = list_closed_lines(context.grid, open_lines);
+  const Sides reported_sides =
+      reported_lines.empty()
+          ? Sides()
+          : group_by_connection(context,
+                                list_closed_lines(context.grid, open_lines, reported_lines));
+  std::optional<SplitFinding> split =
+      confirm_reported_split(estimator, reported_sides, reported_lines);
   for (const int count : slip_counts) {
-    if (std::optional<GridSplit> split = find_slip(estimator, open_lines, count)) {
-      return split;
+    split = split ? split : confirm_slip(estimator, lines, reported_sides, count);
+    split =
+        split ? split : confirm_slip(estimator, lines, group_by_slip(context, lines, count), count);
+  }
+  return split ? split : find_dead_buses(estimator);
+}
+
+/// A position is one input. The second is that a side's exchange or voltage has just gone.
+std::optional<SplitFinding> SplitDetector::confirm_reported_split(
+    const DeficitEstimator& estimator, const Sides& sides,
+    const ReportedLines& reported_lines) const {
+  if (sides.empty()) {
+    return std::nullopt;
+  }
+  const BalanceContext context = estimator.get_context();
+  const BalanceHistory& history = context.history;
+  SampleIndex first_index = history.back().index;
+  SampleIndex onset_index = 0;
+  for (std::uint32_t index = 0; index < context.grid.lines.size(); ++index) {
+    if (const Line& line = context.grid.lines[index];
+        sides[to_index(line.from_bus)] != sides[to_index(line.to_bus)]) {
+      const SampleIndex opening_index =
+          reported_lines.contains(index) ? reported_lines.at(index) : 0;
+      first_index = std::min(first_index, opening_index);
+      onset_index = std::max(onset_index, opening_index);
     }
   }
-  return find_dead_buses(estimator);
+  const SampleIndex age = history.back().index - onset_index;
+  if (age < jump_count_ - 1 || age > ShedSchedule::max_fault_count) {
+    return std::nullopt;
+  }
+  const IslandBalance balance(context, sides, get_reference(history));
+  if (!find_machines(context, sides)[1]) {
+    // A fault that the opening has cleared stays in the phasor filter for a jump's length.
+    bool is_dead = false;
+    for (std::size_t bus = 0; bus < sides.size(); ++bus) {
+      is_dead |= sides[bus] == 1 && std::min<SampleIndex>(dead_counts_[bus], age) > jump_count_;
+    }
+    return is_dead ? std::optional(SplitFinding{balance.get_sides(), 1, onset_index})
+                   : std::nullopt;
+  }
+  // An older position may be false, and a weak line that is still closed takes up the exchange only
+  // as the machines swing. The slip must then show the split.
+  const std::array imbalances = balance.estimate_imbalances(onset_index);
+  const std::array exports = balance.measure_exports(history.back());
+  for (const std::size_t side : {0, 1}) {
+    if (onset_index - first_index <= jump_count_ &&
+        has_exchange_ended(exports.at(side), imbalances.at(side))) {
+      return SplitFinding{balance.get_sides(), side, onset_index};
+    }
+  }
+  return std::nullopt;
 }
 
 /// A failed voltage input looks the same, so the balance must show that the buses' load has gone.
-std::optional<GridSplit> SplitDetector::find_dead_buses(const DeficitEstimator& estimator) const {
+std::optional<SplitFinding> SplitDetector::find_dead_buses(
+    const DeficitEstimator& estimator) const {
   const BalanceContext context = estimator.get_context();
   const int dead_count = std::ranges::max(dead_counts_);
   const SampleIndex onset_index = readings_.back().index - dead_count;
-  if (dead_count < min_dead_count || dead_count > reference_count - ShedSchedule::max_fault_count) {
+  // A bolted fault draws no power either.
+  if (dead_count < (estimator.is_in_fault() ? ShedSchedule::max_fault_count : min_dead_count) ||
+      dead_count > reference_count - ShedSchedule::max_fault_count) {
     return std::nullopt;
   }
-  std::vector<std::uint8_t> sides;
+  Sides sides;
   for (const int count : dead_counts_) {
     sides.push_back(2 * count > min_dead_count ? 1 : 0);
   }
@@ -203,41 +202,48 @@ std::optional<GridSplit> SplitDetector::find_dead_buses(const DeficitEstimator& 
   if (!has_load_gone) {
     return std::nullopt;
   }
-  return size_split(estimator, balance, 1, onset_index, jump_count_);
+  return SplitFinding{balance.get_sides(), 1, onset_index};
 }
 
-std::optional<GridSplit> SplitDetector::find_slip(const DeficitEstimator& estimator,
-                                                  std::span<const std::uint32_t> open_lines,
-                                                  int count) const {
+/// Joins the buses along the lines with the least slip.
+Sides SplitDetector::group_by_slip(const BalanceContext& context, std::vector<const Line*> lines,
+                                   int count) const {
+  std::vector<double> slips_mw(context.grid.lines.size());
+  const auto get_slip_mw = [&](const Line* line) -> double& {
+    return slips_mw[line - context.grid.lines.data()];
+  };
+  for (const Line* line : lines) {
+    get_slip_mw(line) = std::abs(compute_slip_mw(*line, context.history.back(), count));
+  }
+  if (std::ranges::none_of(slips_mw, [](double mw) { return mw >= ShedSchedule::min_loss_mw; })) {
+    return {};
+  }
+  std::ranges::stable_sort(lines, {}, get_slip_mw);
+  Sides sides = group_by_machines(context, lines);
+  if (!sides.empty()) {
+    assign_unmeasured_buses(context, get_reference(context.history), readings_.back().is_measured,
+                            sides);
+  }
+  return sides;
+}
+
+std::optional<SplitFinding> SplitDetector::confirm_slip(const DeficitEstimator& estimator,
+                                                        std::span<const Line* const> lines,
+                                                        const Sides& sides, int count) const {
   const BalanceContext context = estimator.get_context();
+  if (sides.empty() || find_machines(context, sides) != std::array{true, true}) {
+    return std::nullopt;
+  }
   const BalanceHistory& history = context.history;
   const Reading& reading = readings_.back();
-  const Grid& grid = context.grid;
-  std::vector<std::pair<double, const Line*>> slips;
-  double largest_mw = 0;
-  for (std::uint32_t index = 0; index < grid.lines.size(); ++index) {
-    if (!std::ranges::binary_search(open_lines, index)) {
-      slips.emplace_back(compute_slip_mw(grid.lines[index], history.back(), count),
-                         &grid.lines[index]);
-      largest_mw = std::max(largest_mw, std::abs(slips.back().first));
-    }
-  }
-  if (largest_mw < ShedSchedule::min_loss_mw) {
-    return std::nullopt;
-  }
-  std::ranges::stable_sort(slips, {}, [](const auto& slip) { return std::abs(slip.first); });
-  std::vector<std::uint8_t> sides = group_buses(context, slips);
-  if (sides.empty()) {
-    return std::nullopt;
-  }
-  assign_unmeasured_buses(context, reading.is_measured, sides);
   SampleIndex onset_index = 0;
   // Every line between the sides must be open, so the least slip from side 0 counts.
   double lowest_mw = std::numeric_limits<double>::max();
   double highest_mw = -lowest_mw;
-  for (const auto& [slip_mw, line] : slips) {
+  for (const Line* line : lines) {
     const int direction = sides[to_index(line->to_bus)] - sides[to_index(line->from_bus)];
     if (direction != 0) {
+      const double slip_mw = compute_slip_mw(*line, history.back(), count);
       lowest_mw = std::min(lowest_mw, direction * slip_mw);
       highest_mw = std::max(highest_mw, direction * slip_mw);
       onset_index = slip_mw == 0 ? onset_index : std::max(onset_index, find_onset(*line));
@@ -284,14 +290,11 @@ std::optional<GridSplit> SplitDetector::find_slip(const DeficitEstimator& estima
   // A faulty meter or a fault upsets the balance of one side. The other suffices, if it is exact
   // enough to show that an exchange has ended.
   const std::size_t side = is_isolated.at(exact_side) ? exact_side : 1 - exact_side;
-  const bool has_exchange_ended =
-      is_isolated.at(side) &&
-      std::abs(exports.at(side).mean_mw) + error_sigmas * exports.at(side).sigma_mw <
-          std::abs(imbalances.at(side).mean_mw) / 2;
-  if (!(is_isolated[0] && is_isolated[1]) && !has_exchange_ended) {
+  if (!is_isolated.at(side) ||
+      !(is_isolated.at(1 - side) || has_exchange_ended(exports.at(side), imbalances.at(side)))) {
     return std::nullopt;
   }
-  return size_split(estimator, balance, side, onset_index, jump_count_);
+  return SplitFinding{balance.get_sides(), side, onset_index};
 }
 
 }  // namespace zomara

@@ -7,7 +7,7 @@ namespace {
 /// opening of one line of several, leaves more.
 constexpr double max_remaining_share = 1.0 / 3;
 
-/// The other side's balance is used if it is more exact, unless a faulty meter moves it this far.
+/// The balances of the two sides agree within this many standard errors.
 constexpr double agreement_sigmas = 3;
 
 /// The first sample that the end of the exchange has disturbed, if the history shows one.
@@ -35,13 +35,53 @@ std::optional<SampleIndex> find_exchange_end(const BalanceHistory& history,
   return onset_index;
 }
 
+/// A resistive fault can pass for a load, and shows only as power that neither side accounts for.
+/// Returns the newest sample until `index` without that. A faulty meter leaves none, and then it is
+/// the sample at `index`.
+const BalanceSample& find_balanced_sample(const BalanceHistory& history,
+                                          const IslandBalance& balance, SampleIndex index) {
+  const auto newest = std::ranges::lower_bound(history, index, {}, &BalanceSample::index);
+  for (auto sample = newest;
+       sample != history.begin() && index - sample->index <= ShedSchedule::max_fault_count;
+       --sample) {
+    const PowerEstimate first = balance.measure_imports(*sample, 0)[0];
+    const PowerEstimate second = balance.measure_imports(*sample, 1)[0];
+    if (std::abs(first.mean_mw - second.mean_mw) <
+        agreement_sigmas * std::hypot(first.sigma_mw, second.sigma_mw) +
+            ShedSchedule::min_loss_mw) {
+      // The fault's first sample may hold little of it.
+      return sample == newest ? *sample : sample[-1];
+    }
+  }
+  return *newest;
+}
+
+/// The end of an import resembles the trip of a unit beside it. If that unit still runs, its side
+/// lacks its output, although an island always balances.
+void refute_trips(const IslandBalance& balance, SampleIndex before_index,
+                  DeficitEstimator& estimator) {
+  const BalanceContext context = estimator.get_context();
+  const BalanceSample& sample = context.history.back();
+  for (const TrippedUnit& trip : std::deque(estimator.get_trips())) {
+    const std::size_t side = balance.get_sides()[to_index(context.grid.units[trip.unit].bus)];
+    const double export_mw = balance.measure_exports(sample).at(side).mean_mw;
+    if (trip.index >= before_index &&
+        std::abs(export_mw + sample.units[trip.unit].get_model_mw()) < std::abs(export_mw)) {
+      estimator.refute_trip(trip.unit);
+    }
+  }
+}
+
 }  // namespace
 
-GridSplit size_split(const DeficitEstimator& estimator, const IslandBalance& balance,
-                     std::size_t measured_side, SampleIndex default_onset_index, int jump_count) {
-  const BalanceHistory& history = estimator.get_context().history;
+GridSplit size_split(DeficitEstimator& estimator, const SplitFinding& finding, int jump_count) {
+  const BalanceContext context = estimator.get_context();
+  const BalanceHistory& history = context.history;
+  const IslandBalance balance(context, finding.sides, get_reference(history));
+  const std::size_t measured_side = finding.measured_side;
+  refute_trips(balance, finding.onset_index - ShedSchedule::max_fault_count, estimator);
   const SampleIndex onset_index =
-      find_exchange_end(history, balance, measured_side, jump_count).value_or(default_onset_index);
+      find_exchange_end(history, balance, measured_side, jump_count).value_or(finding.onset_index);
   SampleIndex before_index = onset_index - 1;
   for (const PowerStep& step : estimator.get_steps()) {
     if (step.kind == PowerStep::Kind::fault ||
@@ -49,17 +89,20 @@ GridSplit size_split(const DeficitEstimator& estimator, const IslandBalance& bal
       before_index = std::min(before_index, step.before_index);
     }
   }
-  const BalanceSample& before =
-      *std::ranges::lower_bound(history, before_index, {}, &BalanceSample::index);
+  const BalanceSample& before = find_balanced_sample(history, balance, before_index);
   std::array imports = balance.measure_imports(before, measured_side);
   if (const std::array other = balance.measure_imports(before, 1 - measured_side);
       other[0].sigma_mw < imports[0].sigma_mw &&
       std::abs(other[0].mean_mw - imports[0].mean_mw) < agreement_sigmas * imports[0].sigma_mw) {
     imports = other;
   }
+  const std::array tripped_mw = balance.sum_tripped_mw(before.index);
+  imports[0].mean_mw += tripped_mw[0];
+  imports[1].mean_mw += tripped_mw[1];
   const std::array imbalances = balance.estimate_imbalances(onset_index);
   return {balance.get_sides(),
           onset_index,
+          before.index,
           {{{imports[0], imbalances[0], balance.get_supply_mw()},
             {imports[1], imbalances[1], balance.get_supply_mw()}}}};
 }

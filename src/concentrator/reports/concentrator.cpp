@@ -89,6 +89,8 @@ class Concentrator::Implementation {
       is_valid = handle_coordinator_message(now, sender, message, outbox);
     } else if (sender.role == Role::concentrator && message.has_fact_update()) {
       is_valid = monitor_.handle_update(now.grid, sender.index, message.fact_update(), outbox);
+    } else if (message.has_line_positions()) {
+      is_valid = monitor_.handle_line_positions(now.grid, sender, message.line_positions());
     } else if (message.has_meter_reading()) {
       is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }

@@ -69,6 +69,14 @@ void CoordinatorLink::send_report(Now now) {
   control_.send_messages(now, outbox_);
 }
 
+void CoordinatorLink::send_line_positions(Now now, std::vector<std::uint32_t> open_lines) {
+  Outbox outbox;
+  line_positions_.send_positions(now.grid, std::move(open_lines), outbox);
+  if (!outbox.empty()) {
+    control_.send_messages(now, outbox);
+  }
+}
+
 void CoordinatorLink::add_counters(const std::vector<wire::BreakerCounter>& counters) {
   for (std::size_t remaining_count = std::min(counters.size(), max_reported_counter_count);
        remaining_count > 0;) {

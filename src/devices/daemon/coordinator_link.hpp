@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/protocol/line_positions.hpp"
 #include "common/runtime/clock_status.hpp"
 #include "common/transport/control_channel.hpp"
 #include "devices/daemon/breaker_bank.hpp"
@@ -26,6 +27,8 @@ class CoordinatorLink {
   }
   /// Sends a heartbeat, and the added faults and counters. Logs each fault's start and end.
   void send_report(Now now);
+  /// Call it for each sample. It sends to the concentrators.
+  void send_line_positions(Now now, std::vector<std::uint32_t> open_lines);
   void request_confirmations(Now now, const BreakerBank& bank);
   void receive_confirmations(Now now, BreakerBank& bank);
 
@@ -43,6 +46,7 @@ class CoordinatorLink {
   ClockAgreement clock_agreement_{config_};
   ClockConfirmation clock_confirmation_{config_};
   std::vector<NodeId> coordinators_;
+  LinePositionSender line_positions_{config_.server_counts.concentrator_count};
   Outbox outbox_;
   std::size_t counter_index_ = 0;  ///< Of the last one that was reported.
   std::set<std::string> descriptions_;

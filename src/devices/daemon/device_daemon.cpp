@@ -105,6 +105,7 @@ class DeviceDaemon {
       const Now now = clock_.get_now();
       clock_.slew_clock();
       goose_.receive_statuses(now.grid);
+      link_.send_line_positions(now, goose_.list_open_lines());
       std::ranges::for_each(streams_, &TelemetrySource::maintain_connection);
       unit_publisher_.fill_missing_samples(now.grid);
       publisher_.fill_missing_samples(now.grid);

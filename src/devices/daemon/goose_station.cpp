@@ -87,6 +87,16 @@ std::vector<UnitSample> GooseStation::apply_statuses(GridTime now,
   return samples;
 }
 
+std::vector<std::uint32_t> GooseStation::list_open_lines() const {
+  std::vector<std::uint32_t> lines;
+  for (const Status& line : lines_) {
+    if (line.monitor.was_last_open()) {
+      lines.push_back(line.point->index);
+    }
+  }
+  return lines;
+}
+
 void GooseStation::add_report(GridTime now, CoordinatorLink& link) const {
   if (!is_configured()) {
     return;
@@ -116,9 +126,9 @@ void GooseStation::add_report(GridTime now, CoordinatorLink& link) const {
   }
   for (const Status& line : lines_) {
     check_status("line", line);
-    if (line.monitor.was_last_open()) {
-      report.add_open_lines(line.point->index);
-    }
+  }
+  for (const std::uint32_t line : list_open_lines()) {
+    report.add_open_lines(line);
   }
   link.add_message(message);
   warnings.resize(std::min(warnings.size(), max_warning_count));

@@ -26,6 +26,9 @@ class GooseStation {
   std::vector<UnitSample> apply_statuses(GridTime now, const std::vector<UnitPoints>& rows,
                                          const StreamSample& sample);
 
+  /// By the last valid position of each line breaker.
+  std::vector<std::uint32_t> list_open_lines() const;
+
   /// Adds the open lines, the counts of rejected frames and the faults other than the breakers'.
   void add_report(GridTime now, CoordinatorLink& link) const;
 

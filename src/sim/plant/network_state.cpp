@@ -25,10 +25,23 @@ Islands find_islands(const Grid& grid, const std::vector<std::size_t>& open_line
 }
 
 NetworkState::NetworkState(const Grid& grid, const PlantSettings& settings)
-    : grid_(grid), islands_(grid.buses.size()) {
+    : grid_(grid), line_status_share_(settings.line_status_share), islands_(grid.buses.size()) {
   for (const std::size_t line : settings.open_lines) {
     set_membership(open_lines_, line, true);
   }
+}
+
+std::vector<std::uint32_t> NetworkState::list_reported_lines() const {
+  std::vector<std::uint32_t> lines;
+  for (const std::size_t line : tripped_lines_) {
+    // The wired lines are evenly spaced in the grid's list.
+    const auto position = static_cast<double>(line);
+    if (std::floor((position + 1) * line_status_share_) >
+        std::floor(position * line_status_share_)) {
+      lines.push_back(line);
+    }
+  }
+  return lines;
 }
 
 void NetworkState::switch_line(GridTime time, const LineSwitching& switching,

@@ -15,6 +15,9 @@ class NetworkState {
   /// `grid` must outlive this object.
   NetworkState(const Grid& grid, const PlantSettings& settings);
 
+  /// The tripped lines among `PlantSettings::line_status_share`. Ascending.
+  std::vector<std::uint32_t> list_reported_lines() const;
+
   /// The lines that are open, including `PlantSettings::open_lines`. Ascending.
   const std::vector<std::size_t>& get_open_lines() const { return open_lines_; }
 
@@ -40,6 +43,7 @@ class NetworkState {
   void save_flows(const Dynamics& dynamics);
 
   const Grid& grid_;
+  double line_status_share_;
   std::vector<std::size_t> open_lines_;
   std::vector<std::size_t> tripped_lines_;
   std::vector<ShuntFault> faults_;

@@ -483,6 +483,10 @@ void Plant::command_unit(GridTime arrival_time, const UnitCommand& command) {
 
 void Plant::advance_sample() { implementation_->advance_sample(); }
 
+std::vector<std::uint32_t> Plant::list_reported_lines() const {
+  return implementation_->network_.list_reported_lines();
+}
+
 GridTime Plant::get_time() const { return implementation_->time_; }
 
 const std::vector<Sample>& Plant::get_samples() const {

@@ -46,6 +46,9 @@ class Plant {
   /// Has a value at one sample in each second.
   const std::optional<wire::UnitTelemetry>& get_telemetry() const;
 
+  /// The tripped lines whose positions are wired, ascending.
+  std::vector<std::uint32_t> list_reported_lines() const;
+
   std::vector<bool> get_online_units() const;
   NetworkStatus get_network_status() const;
 

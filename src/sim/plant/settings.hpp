@@ -23,6 +23,9 @@ struct PlantSettings {
   double state_of_charge =
       0.5;  ///< Of each armed battery at the start, as a share of its capacity.
 
+  /// The share of the lines whose positions reach the concentrators at each sample.
+  double line_status_share = 0;
+
   // These take the plant outside of what the control centre assumes.
   double inertia_scale = 1;             ///< Multiplies every unit's true inertia.
   double line_reactance_scale = 1;      ///< Multiplies every line's true reactance.

@@ -8,6 +8,7 @@
 #include "common/config/host_config.hpp"
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
+#include "common/protocol/line_positions.hpp"
 #include "common/protocol/telemetry_parts.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
@@ -77,6 +78,7 @@ class PlantDaemon {
       bus_.sleep_until(time);
       bus_.publish_unit_samples(time, plant_.get_unit_samples());
       bus_.publish_samples(plant_.get_samples(), saver_.get_saved_state().breakers);
+      send_line_positions();
       send_telemetry();
     }
     saver_.wait_for_write();
@@ -145,6 +147,14 @@ class PlantDaemon {
     }
   }
 
+  void send_line_positions() {
+    Outbox outbox;
+    line_positions_.send_positions(plant_.get_time(), plant_.list_reported_lines(), outbox);
+    if (!outbox.empty()) {
+      channel_.send_messages(bus_.get_now(), outbox);
+    }
+  }
+
   void send_telemetry() {
     if (!plant_.get_telemetry()) {
       return;
@@ -162,6 +172,7 @@ class PlantDaemon {
   PlantStateSaver saver_;
   BusPublisher bus_;
   ControlChannel channel_;
+  LinePositionSender line_positions_{config_.server_counts.concentrator_count};
   /// Excludes the server's thread, which changes neither the samples nor the telemetry.
   std::mutex mutex_;
   Plant plant_;

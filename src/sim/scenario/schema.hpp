@@ -51,6 +51,7 @@ void visit_plant_keys(Settings& plant, Visitor&& visit) {
   visit("model_error", plant.model_error, NumberRange{0, 2.5});
   visit("frequency_noise_hz", plant.frequency_noise_hz, NumberRange{0, 1});
   visit("load_voltage_exponent", plant.load_voltage_exponent, NumberRange{0, 5});
+  visit("line_status_share", plant.line_status_share, NumberRange{0, 1});
   visit("inertia_scale", plant.inertia_scale, NumberRange{0.25, 4});
   visit("voltage_noise_pu", plant.voltage_noise_pu, NumberRange{0, 0.1});
   visit("state_of_charge", plant.state_of_charge, NumberRange{0, 1});

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "common/core/parallel.hpp"
+#include "common/protocol/line_positions.hpp"
 #include "common/protocol/telemetry_parts.hpp"
 #include "sim/scenario/scenario_executor.hpp"
 #include "sim/study/virtual_bus.hpp"
@@ -103,6 +104,10 @@ class Study {
     if (const auto& telemetry = environment_.plant.get_telemetry()) {
       send_telemetry(*telemetry);
     }
+    Outbox outbox;
+    line_positions_.send_positions(environment_.plant.get_time(),
+                                   environment_.plant.list_reported_lines(), outbox);
+    environment_.network.send_messages({Role::plant}, outbox);
     bus_.publish_samples();
     meters_.publish_samples();
     environment_.scheduler.schedule_after(sample_period, [this] { advance_plant(); });
@@ -178,6 +183,7 @@ class Study {
 
   Environment environment_;
   ScenarioExecutor executor_;
+  LinePositionSender line_positions_{environment_.scenario.server_counts.concentrator_count};
   std::vector<RelayServices> relay_services_;  ///< By bus.
   // Tasks hold pointers to the nodes, and a deque never moves them.
   std::deque<VirtualCoordinator> coordinators_;

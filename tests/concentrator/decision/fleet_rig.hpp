@@ -52,6 +52,7 @@ class FleetRig {
         send_table(now);
       }
       const std::vector<bool> is_failed = list_failed_relays();
+      send_line_positions(now);
       send_readings(now, is_failed);
       // A frame that lacks a reading is taken at the second call.
       for (const GridTime time : {now, now + 3 * sample_period / 4}) {
@@ -69,6 +70,9 @@ class FleetRig {
     record_.initial_ranking = ranking_;
     return judge_shed(scenario_, record_);
   }
+
+  /// The position of `line` reads as open from `time_s` on, although it is closed.
+  void add_false_position(std::uint32_t line, double time_s) { false_positions_[line] = time_s; }
 
   const FleetMonitor& get_monitor() const { return monitor_; }
   const RunRecord& get_record() const { return record_; }
@@ -134,6 +138,20 @@ class FleetRig {
         status.operable_breakers |= command_age > 10s && grid_[other].is_sheddable ? breaker : 0;
       }
     }
+  }
+
+  void send_line_positions(GridTime now) {
+    wire::LinePositions positions;
+    positions.set_sent_ns(to_nanoseconds(plant_.get_time()));
+    for (const std::uint32_t line : plant_.list_reported_lines()) {
+      positions.add_open_lines(line);
+    }
+    for (const auto& [line, time_s] : false_positions_) {
+      if (to_seconds(plant_.get_time() - time_zero) >= time_s) {
+        positions.add_open_lines(line);
+      }
+    }
+    monitor_.handle_line_positions(now, {Role::plant}, positions);
   }
 
   void send_readings(GridTime now, const std::vector<bool>& is_failed) {
@@ -228,6 +246,7 @@ class FleetRig {
   std::vector<FeederId> ranking_;
   std::vector<std::vector<FeederId>> selections_;  ///< By event.
   std::vector<GridTime> command_times_;            ///< By feeder.
+  std::map<std::uint32_t, double> false_positions_;
   wire::UnitTelemetry telemetry_;
   RunRecord record_;
   std::size_t largest_message_size_ = 0;

@@ -16,10 +16,15 @@ constexpr std::string_view night_split =
 class IslandLoop : public testing::TestWithParam<bool> {
  protected:
   void run_events(std::string_view dispatch, std::string_view events, double duration_s = 14) {
-    FleetRig rig(parse_scenario(fmt::format("duration_s = {}\ndispatch = '{}'\n"
-                                            "system = {{unit_meters = {}}}\nevent = [{}]",
-                                            duration_s, dispatch, GetParam(), events),
-                                "case.toml"));
+    FleetRig rig(
+        parse_scenario(fmt::format("duration_s = {}\ndispatch = '{}'\n"
+                                   "plant = {{line_status_share = {}}}\n"
+                                   "system = {{unit_meters = {}}}\nevent = [{}]",
+                                   duration_s, dispatch, line_status_share, GetParam(), events),
+                       "case.toml"));
+    if (false_line) {
+      rig.add_false_position(*false_line, false_position_s);
+    }
     verdict = rig.run_scenario();
     island_count = rig.get_monitor().get_island_count();
     opening_count = rig.get_record().breakers.size();
@@ -41,6 +46,9 @@ class IslandLoop : public testing::TestWithParam<bool> {
     return relief_ms;
   }
 
+  double line_status_share = 0;
+  std::optional<std::uint32_t> false_line;  ///< It reads as open from `false_position_s` on.
+  double false_position_s = 0;
   Verdict verdict;
   std::size_t island_count = 0;
   std::size_t opening_count = 0;
@@ -115,6 +123,28 @@ TEST_P(IslandLoop, DeadIslandRejoinsOnceItIsSupplied) {
 
 TEST_P(IslandLoop, OneLineOfTwoIsNoSplit) {
   run_events("night", "{at_s = 2.013, type = 'line_trip', line = 'L08'}");
+  EXPECT_EQ(island_count, 1);
+  EXPECT_EQ(opening_count, 0);
+}
+
+TEST_P(IslandLoop, LinePositionsFindASplitSooner) {
+  line_status_share = 1;
+  run_events("night", night_split);
+  EXPECT_EQ(island_count, 2);
+  EXPECT_THAT(get_slowest_import_relief_ms(), testing::AllOf(testing::Gt(0), testing::Lt(150)));
+}
+
+TEST_P(IslandLoop, FalsePositionOfARadialLineIsNoSplit) {
+  false_line = 34;
+  false_position_s = 2;
+  run_events("peak", "", 4);
+  EXPECT_EQ(island_count, 1);
+}
+
+TEST_P(IslandLoop, FalsePositionAndTheTripOfTheOtherLineAreNoSplit) {
+  line_status_share = 1;
+  false_line = 19;
+  run_events("peak", "{at_s = 2.013, type = 'line_trip', line = 'L09'}", 5);
   EXPECT_EQ(island_count, 1);
   EXPECT_EQ(opening_count, 0);
 }
