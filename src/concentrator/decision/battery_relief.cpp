@@ -1,7 +1,6 @@
 #include "concentrator/decision/battery_relief.hpp"
 
 #include "common/core/battery.hpp"
-#include "common/core/promises.hpp"
 #include "common/core/unit_command.hpp"
 
 namespace zomara {
@@ -46,9 +45,6 @@ void BatteryRelief::add_frame(const GridFrame& frame, const DeficitEstimator& es
     return;
   }
   index_ = frame.buses.index;
-  const wire::TableHeader& header = estimator.get_header();
-  const bool is_fresh =
-      to_seconds(to_sample_time(index_) - to_grid_time(header.planned_ns())) < table_max_age_s;
   const double deviation_hz = estimator.get_trace().get_sustained_deviation_hz();
   is_frequency_low_ = deviation_hz < -hold_fall_hz_;
   for (Battery& battery : batteries_) {
@@ -64,7 +60,7 @@ void BatteryRelief::add_frame(const GridFrame& frame, const DeficitEstimator& es
         reading.meter.is_online != reading.is_online) {
       reading.meter.mw = NAN;
     }
-    battery.is_armed = is_fresh && std::ranges::count(header.armed_units(), unit) > 0;
+    battery.is_armed = estimator.is_unit_armed(unit);
     BatteryTracker& tracker = battery.tracker;
     const double relief_mw = tracker.get_relief_mw();
     const double faded_mw = battery.is_commanded || !tracker.is_heard()

@@ -202,7 +202,7 @@ bool FleetMonitor::can_decide(GridTime now) const {
 
 /// Two rounds that exclude different feeders can open more than either. So the concentrators that
 /// can decide take turns, one sample each, and each plans with the rounds of the others.
-bool FleetMonitor::has_turn(GridTime now) const {
+DecisionTurn FleetMonitor::find_turn(GridTime now) const {
   SampleIndex count = 0;
   SampleIndex own_turn = 0;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
@@ -212,7 +212,7 @@ bool FleetMonitor::has_turn(GridTime now) const {
                  ? 1
                  : 0;
   }
-  return islands_.get_newest_index() % count == own_turn;
+  return {own_turn, count};
 }
 
 void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
@@ -232,17 +232,19 @@ void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
   }
   const bool may_decide =
       options_.scheme == Scheme::adaptive && !options_.naive_independent_shares && can_decide(now);
+  const DecisionTurn turn = find_turn(now);
   bool has_new_round = false;
   for (const auto& island : islands_.get_monitors()) {
     std::optional<wire::IncidentSummary> summary = island->plan_round(now, ledger_, may_decide);
     // The first round for a loss waits for nothing.
-    if (summary && (island->has_new_loss() || has_turn(now))) {
+    if (summary &&
+        (island->has_new_loss() || islands_.get_newest_index() % turn.count == turn.index)) {
       summary->mutable_round()->set_issued_ns(to_nanoseconds(now));
       summary->mutable_round()->set_expiry_ns(
           to_nanoseconds(now + frames_.get_latency() + round_lifetime));
       has_new_round |= island->adopt_round(now, *summary, ledger_);
     }
-    for (const wire::UnitCommand& command : island->plan_unit_commands(may_decide)) {
+    for (const wire::UnitCommand& command : island->plan_unit_commands(may_decide, turn)) {
       unit_commands_.send_command(now, command, outbox);
     }
   }

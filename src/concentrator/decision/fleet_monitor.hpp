@@ -55,7 +55,7 @@ class FleetMonitor {
   bool has_whole_view(GridTime now) const;
   bool is_deferring(GridTime now, const Peer& peer) const;
   bool can_decide(GridTime now) const;
-  bool has_turn(GridTime now) const;
+  DecisionTurn find_turn(GridTime now) const;
   void advance_decision(GridTime now, Outbox& outbox);
   void send_summary(GridTime now, Outbox& outbox);
 

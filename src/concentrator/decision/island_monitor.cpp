@@ -36,6 +36,7 @@ IslandMonitor::IslandMonitor(const Grid& whole, const SystemOptions& options,
       estimator_(grid_.get_grid(), options),
       detector_(options),
       batteries_(grid_.get_grid(), options),
+      generation_(grid_.get_grid(), options),
       planner_(options) {
   for (const Feeder& feeder : whole.feeders) {
     has_feeder_.push_back(grid_.find_bus(feeder.bus).has_value());
@@ -91,6 +92,7 @@ void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& defi
   }
   const double aim_mw =
       std::min(imbalance.mean_mw, std::midpoint(size.mean_mw, add_tolerance(size.mean_mw)));
+  generation_.add_split(-imbalance.mean_mw, estimator_);
   estimator_.add_split({.first_index = onset_index,
                         .size = size,
                         .supply_mw = supply_mw,
@@ -102,6 +104,7 @@ std::optional<GridSplit> IslandMonitor::add_frame(const GridFrame& frame,
   const GridFrame own_frame = grid_.restrict_frame(frame);
   estimator_.add_frame(own_frame);
   batteries_.add_frame(own_frame, estimator_);
+  generation_.add_frame(estimator_);
   excluded_deviation_hz_ =
       find_excluded_deviation_hz(grid_.get_grid(), estimator_.get_trace(), own_frame.buses);
   const std::optional<SplitFinding> finding =
@@ -133,8 +136,14 @@ std::optional<wire::IncidentSummary> IslandMonitor::plan_round(GridTime now,
   return is_superseded ? std::nullopt : summary;
 }
 
-std::vector<wire::UnitCommand> IslandMonitor::plan_unit_commands(bool may_decide) {
-  return batteries_.list_commands(may_decide, planner_.has_cut());
+std::vector<wire::UnitCommand> IslandMonitor::plan_unit_commands(bool may_decide,
+                                                                 DecisionTurn turn) {
+  std::vector<wire::UnitCommand> commands =
+      batteries_.list_commands(may_decide, planner_.has_cut());
+  if (may_decide && estimator_.has_samples()) {
+    std::ranges::move(generation_.plan_commands(estimator_, turn), std::back_inserter(commands));
+  }
+  return commands;
 }
 
 bool IslandMonitor::has_machine() const {

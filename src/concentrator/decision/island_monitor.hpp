@@ -1,6 +1,7 @@
 #pragma once
 
 #include "concentrator/decision/cut_planner.hpp"
+#include "concentrator/decision/generation_cut.hpp"
 #include "concentrator/islands/island_grid.hpp"
 #include "concentrator/islands/split_detector.hpp"
 
@@ -33,7 +34,7 @@ class IslandMonitor {
                                                   bool may_decide);
 
   /// Call it after `plan_round`. The commands lack their expiry.
-  std::vector<wire::UnitCommand> plan_unit_commands(bool may_decide);
+  std::vector<wire::UnitCommand> plan_unit_commands(bool may_decide, DecisionTurn turn);
 
   /// Returns whether `summary` has a round that covers more than the present one.
   bool adopt_round(GridTime now, const wire::IncidentSummary& summary, ShedLedger& ledger);
@@ -63,6 +64,7 @@ class IslandMonitor {
   DeficitEstimator estimator_;
   SplitDetector detector_;
   BatteryRelief batteries_;
+  GenerationCut generation_;
   CutPlanner planner_;
   wire::IncidentSummary summary_;
   float excluded_deviation_hz_ = NAN;

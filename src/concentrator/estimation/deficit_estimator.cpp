@@ -1,5 +1,7 @@
 #include "concentrator/estimation/deficit_estimator.hpp"
 
+#include "common/core/promises.hpp"
+
 namespace zomara {
 namespace {
 
@@ -80,6 +82,12 @@ void DeficitEstimator::update_models() {
       swing_model_->set_trip(unit, trip_index);
     }
   }
+}
+
+bool DeficitEstimator::is_unit_armed(std::size_t unit) const {
+  const Duration age = to_sample_time(get_newest_index()) - to_grid_time(header_.planned_ns());
+  return to_seconds(age) < table_max_age_s &&
+         std::ranges::binary_search(header_.armed_units(), unit);
 }
 
 double DeficitEstimator::get_resolution_mw() const {

@@ -30,6 +30,9 @@ class DeficitEstimator {
   /// `first_index`, `size`, `supply_mw` and `extra_mw`, and the estimator needs a sample.
   void add_split(PowerStep step);
 
+  /// Whether a fresh table lets the unit be commanded.
+  bool is_unit_armed(std::size_t unit) const;
+
   /// The unit still runs, whatever the flows or its meter have shown.
   void refute_trip(std::uint32_t unit);
 

@@ -64,6 +64,7 @@ class FleetRig {
           }
         }
         follow_rounds(time, outbox, is_failed);
+        command_units(time, outbox);
       }
     }
     append_plant_rows(plant_.get_record(), time_zero, record_);
@@ -118,6 +119,12 @@ class FleetRig {
       bus_load_mw[to_index(grid_[feeder].bus)] += load_mw;
     }
     *slice->mutable_header() = make_telemetry_header(grid_, telemetry_, now, bus_load_mw);
+    for (std::uint32_t unit = 0; scenario_.options.unit_meters && unit < grid_.units.size();
+         ++unit) {
+      if (grid_.units[unit].control != UnitControl::none) {
+        slice->mutable_header()->add_armed_units(unit);
+      }
+    }
     if (record_.tables.empty()) {
       monitor_.set_model(make_nameplate_model(grid_, bus_load_mw));
     }
@@ -188,9 +195,21 @@ class FleetRig {
         wire::MeterReading reading;
         reading.set_sample_index(to_sample_index(plant_.get_time()));
         reading.set_is_online(sample.status == UnitStatus::online);
+        reading.set_offset_mw(sample.offset_mw);
+        reading.set_has_trip_command(sample.has_trip_command);
         reading.add_output_mw(sample.output_mw);
         reading.add_output_mvar(sample.output_mvar);
         monitor_.handle_meter_reading(now, to_id<UnitId>(unit), reading);
+      }
+    }
+  }
+
+  void command_units(GridTime now, const Outbox& outbox) {
+    for (const auto& [destination, message] : outbox) {
+      if (const wire::UnitCommand& command = message->unit_command(); message->has_unit_command()) {
+        plant_.command_unit(now + 2ms,
+                            {UnitId{command.unit()}, command.is_trip(), command.offset_mw(),
+                             command.held_mw(), to_grid_time(command.expiry_ns())});
       }
     }
   }
