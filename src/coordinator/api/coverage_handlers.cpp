@@ -21,6 +21,7 @@ Json encode_result(const Coverage& coverage) {
   return {{"last_rank", cut.get_last_rank()},
           {"feeder_count", cut.rank_indexes.size()},
           {"shed_mw", round_value(cut.shed_mw)},
+          {"battery_mw", round_value(cut.battery_mw)},
           {"customer_count", cut.customer_count},
           {"nadir_hz", coverage.nadir_hz ? Json(round_value(*coverage.nadir_hz)) : Json()},
           {"peak_hz", outcome != nullptr ? Json(round_value(outcome->peak_hz)) : Json()},

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/core/battery.hpp"
 #include "coordinator/tables/ranking.hpp"
 #include "model/signatures/shed_schedule.hpp"
 #include "model/signatures/unit_states.hpp"
@@ -49,8 +50,10 @@ double predict_nadir_hz(const Grid& grid, const SystemOptions& options, const Mo
   double fall_pu = 0;
   double largest_fall_pu = 0;
   for (int step = 0; step < step_count; ++step) {
-    const double shed_mw = (step + 0.5) * step_s > relief_time_s ? trip.cut.shed_mw : 0;
-    double deficit_mw = trip.output_mw - shed_mw - (load_mw - shed_mw) * fall_pu;
+    const bool is_relieved = (step + 0.5) * step_s > relief_time_s;
+    const double shed_mw = is_relieved ? trip.cut.shed_mw : 0;
+    double deficit_mw = trip.output_mw - shed_mw - (is_relieved ? trip.cut.battery_mw : 0) -
+                        (load_mw - shed_mw) * fall_pu;
     for (Governor& governor : governors) {
       const double target_mw =
           std::clamp(governor.gain_mw_per_pu * fall_pu, 0.0, governor.limit_mw);
@@ -63,12 +66,33 @@ double predict_nadir_hz(const Grid& grid, const SystemOptions& options, const Mo
   return std::max(collapse_hz, options.nominal_hz * (1 - largest_fall_pu));
 }
 
+/// Shares up to `target_mw` among the island's remaining batteries by headroom, and returns the
+/// sum.
+double add_batteries(const Grid& grid, const CoverageInputs& inputs, const Islands& islands,
+                     std::size_t island, double target_mw, Coverage& coverage) {
+  std::vector<BatteryRelief> batteries = inputs.battery_headrooms;
+  std::erase_if(batteries, [&](const BatteryRelief& battery) {
+    return islands.get_island(grid[battery.unit].bus) != island ||
+           std::ranges::binary_search(coverage.contingency.units, battery.unit);
+  });
+  const double headroom_mw = sum_relief_mw(batteries);
+  const double mw = std::clamp(target_mw, 0.0, headroom_mw);
+  for (const BatteryRelief& battery : batteries) {
+    coverage.cut.batteries.push_back({battery.unit, mw > 0 ? battery.mw * mw / headroom_mw : 0});
+  }
+  coverage.cut.battery_mw += mw;
+  return mw;
+}
+
 void add_island_cut(const Grid& grid, const CoverageInputs& inputs,
-                    const ContingencyBalance& balance, std::size_t island, PlannedCut& cut) {
+                    const ContingencyBalance& balance, std::size_t island, Coverage& coverage) {
+  PlannedCut& cut = coverage.cut;
   const double deficit_mw = balance.deficits_mw[island].value_or(0);
   const double target_mw = deficit_mw - (balance.islands.get_count() == 1 ? inputs.credit_mw : 0);
-  double shed_mw = 0;
-  double armed_mw = 0;
+  const double battery_mw =
+      add_batteries(grid, inputs, balance.islands, island, target_mw, coverage);
+  double shed_mw = battery_mw;
+  double armed_mw = battery_mw;
   bool is_complete = false;
   for (std::uint32_t index = 0;
        index < inputs.ranking.size() && !(is_complete && armed_mw >= deficit_mw); ++index) {
@@ -87,7 +111,7 @@ void add_island_cut(const Grid& grid, const CoverageInputs& inputs,
     }
   }
   cut.deficit_mw += deficit_mw;
-  cut.shed_mw += shed_mw;
+  cut.shed_mw += shed_mw - battery_mw;
   cut.is_short |= deficit_mw >= ShedSchedule::min_loss_mw && is_under_shed(shed_mw, target_mw);
   cut.lacks_armed_load |= armed_mw < min_shed_share * deficit_mw;
 }
@@ -115,6 +139,19 @@ double sum_armed_mw(const Ranking& ranking) {
   return armed_mw;
 }
 
+std::vector<BatteryRelief> list_battery_headrooms(const Grid& grid, const ModelInputs& state) {
+  std::vector<BatteryRelief> batteries;
+  for (std::size_t index = 0; index < grid.units.size(); ++index) {
+    const Unit& unit = grid.units[index];
+    if (const std::optional<double>& output_mw = state.output_mw[index];
+        output_mw && unit.control == UnitControl::relief) {
+      batteries.push_back(
+          {to_id<UnitId>(index), compute_battery_headroom_mw(unit, *output_mw, unit.energy_mwh)});
+    }
+  }
+  return batteries;
+}
+
 double get_credit_mw(const wire::TableHeader& header) {
   return header.reserve_credit() * header.dependable_reserve_mw();
 }
@@ -133,6 +170,7 @@ CoverageInputs make_coverage_inputs(const Grid& grid, const Dispatch& dispatch) 
     table.add_rows(encode_row({.state = is_armed ? wire::FEEDER_ARMED : wire::FEEDER_DISARMED,
                                .load_mw = feeder.peak_mw * scale}));
   }
+  inputs.battery_headrooms = list_battery_headrooms(grid, inputs.grid_state);
   inputs.ranking = build_ranking(table, compute_order(grid, {}, {}));
   return inputs;
 }
@@ -146,7 +184,7 @@ Coverage screen_contingency(const Grid& grid, const CoverageInputs& inputs, Cont
     if (const std::optional<double>& deficit_mw = balance.deficits_mw[island]; !deficit_mw) {
       has_dead_island = true;
     } else if (*deficit_mw > 0) {
-      add_island_cut(grid, inputs, balance, island, cut);
+      add_island_cut(grid, inputs, balance, island, coverage);
     } else {
       cut.surplus_mw -= *deficit_mw;
     }
@@ -205,7 +243,8 @@ std::shared_ptr<const ContingencyOutcome> simulate_cut(const Grid& grid,
     bus_shed_mw[to_index(grid[entry.feeder].bus)] += entry.load_mw;
   }
   return std::make_shared<const ContingencyOutcome>(
-      simulate_contingency(grid, options, inputs.grid_state, coverage.contingency, bus_shed_mw));
+      simulate_contingency(grid, options, inputs.grid_state, coverage.contingency,
+                           {bus_shed_mw, coverage.cut.batteries}));
 }
 
 void apply_outcome(std::shared_ptr<const ContingencyOutcome> outcome, Coverage& coverage) {

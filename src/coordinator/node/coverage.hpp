@@ -20,6 +20,8 @@ struct PlannedCut {
   /// The armed feeders that would open, as ascending indexes of the ranking.
   std::vector<std::uint32_t> rank_indexes;
   double shed_mw = 0;
+  std::vector<BatteryRelief> batteries;
+  double battery_mw = 0;  ///< Their sum, which `shed_mw` omits.
   long customer_count = 0;
   long dark_customer_count = 0;  ///< In dead islands.
   bool is_short = false;  ///< In some island, no cut of whole feeders is within the tolerance.
@@ -59,11 +61,15 @@ struct UnitCoverage : Coverage {
 struct CoverageInputs {
   ModelInputs grid_state;
   Ranking ranking;
-  double credit_mw = 0;   ///< The governor response that a cut of the whole grid relies on.
+  double credit_mw = 0;  ///< The governor response that a cut of the whole grid relies on.
+  std::vector<BatteryRelief> battery_headrooms;  ///< Of the armed ones.
   bool is_split = false;  ///< Nothing can be simulated, because `grid_state` is one network.
 };
 
 double sum_armed_mw(const Ranking& ranking);
+
+/// Returns the headroom of each online battery that is armed for relief, if it were full.
+std::vector<BatteryRelief> list_battery_headrooms(const Grid& grid, const ModelInputs& state);
 
 double get_credit_mw(const wire::TableHeader& header);
 

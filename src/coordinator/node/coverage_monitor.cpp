@@ -61,6 +61,7 @@ bool is_applicable(const Simulation* simulation, const CoverageInputs& inputs,
   const double load_mw = std::reduce(state.bus_load_mw.begin(), state.bus_load_mw.end());
   return std::max({std::abs(cut.deficit_mw - simulated.deficit_mw),
                    std::abs(cut.surplus_mw - simulated.surplus_mw),
+                   std::abs(cut.battery_mw - simulated.battery_mw),
                    std::abs(cut.shed_mw - simulated.shed_mw)}) <=
          limit_factor * std::max(max_moved_share * cut.deficit_mw, max_moved_load_share * load_mw);
 }
@@ -71,6 +72,20 @@ void apply_results(const CoverageResults& results, const CoverageInputs& inputs,
   if (is_applicable(simulation, inputs, coverage.cut) && simulation->coverage.outcome) {
     apply_outcome(simulation->coverage.outcome, coverage);
   }
+}
+
+/// A table has only the sum of the headrooms, which allows for each state of charge.
+std::vector<BatteryRelief> read_battery_headrooms(const Grid& grid, const ModelInputs& state,
+                                                  const wire::TableHeader& header) {
+  std::vector<BatteryRelief> batteries = list_battery_headrooms(grid, state);
+  std::erase_if(batteries, [&](const BatteryRelief& battery) {
+    return std::ranges::count(header.armed_units(), to_index(battery.unit)) == 0;
+  });
+  const double full_mw = sum_relief_mw(batteries);
+  for (BatteryRelief& battery : batteries) {
+    battery.mw *= header.battery_mw() < full_mw ? header.battery_mw() / full_mw : 1;
+  }
+  return batteries;
 }
 
 /// A part with no load and no unit is only unsupplied.
@@ -99,6 +114,8 @@ CoverageInputs read_coverage_inputs(const Grid& grid, const CommittedState& stat
                                     Ranking ranking) {
   CoverageInputs inputs{read_model_inputs(grid, state), std::move(ranking),
                         get_credit_mw(state.tables.rows.back().header())};
+  inputs.battery_headrooms =
+      read_battery_headrooms(grid, inputs.grid_state, state.tables.rows.back().header());
   inputs.is_split =
       is_split_by_lines(grid, inputs.grid_state, list_out_of_service_lines(grid, state.settings));
   return inputs;

@@ -34,7 +34,7 @@ constexpr double probe_load_share = 0.01;
 struct Simulation {
   const SystemOptions& options;
   const Contingency& contingency;
-  const std::vector<double>& bus_shed_mw;
+  const Relief& relief;
   ContingencyBalance balance;
 };
 
@@ -64,13 +64,29 @@ void apply_contingency(const Contingency& contingency, std::vector<std::size_t> 
   system.set_open_lines(open_lines);
 }
 
+/// A battery's two lags are taken as one.
+template <typename Real>
+void apply_relief(int step, const Relief& relief, const AcCase& first_case,
+                  BasicAcSystem<Real>& system) {
+  for (std::size_t index = 0; index < relief.bus_shed_mw.size() && step == relief_step; ++index) {
+    const auto bus = to_id<BusId>(index);
+    system.set_load_mw(bus, system.get_load_mw(bus) - relief.bus_shed_mw[index]);
+  }
+  for (const auto& [id, mw] : relief.batteries) {
+    const Unit& unit = first_case.parameters.units[to_index(id)];
+    const double share = 1 - std::exp(-std::max(0, step - relief_step) * step_s /
+                                      (unit.servo_time_s + unit.turbine_time_s));
+    system.set_setpoint_mw(id, first_case.point.output_mw[to_index(id)].value_or(0) + share * mw);
+  }
+}
+
 /// Returns the lowest and highest frequency of each island.
 template <typename Real>
 std::vector<std::array<Real, 2>> measure_islands(const Simulation& simulation,
                                                  const BasicAcSystem<Real>& system) {
   const Islands& islands = simulation.balance.islands;
   std::vector<std::array<Real, 2>> ranges_hz(islands.get_count(), {Real(1e3), Real(0)});
-  for (std::size_t index = 0; index < simulation.bus_shed_mw.size(); ++index) {
+  for (std::size_t index = 0; index < simulation.relief.bus_shed_mw.size(); ++index) {
     const auto bus = to_id<BusId>(index);
     auto& [min_hz, max_hz] = ranges_hz[islands.get_island(bus)];
     min_hz = simd::min(min_hz, system.get_bus_frequency_hz(bus));
@@ -127,10 +143,7 @@ void simulate_batch(const Simulation& simulation, std::span<const AcCase> cases,
     if (step == 0) {
       apply_contingency(simulation.contingency, cases.front().point.open_lines, system);
     }
-    for (std::size_t bus = 0; bus < simulation.bus_shed_mw.size() && step == relief_step; ++bus) {
-      system.set_load_mw(to_id<BusId>(bus),
-                         system.get_load_mw(to_id<BusId>(bus)) - simulation.bus_shed_mw[bus]);
-    }
+    apply_relief(step, simulation.relief, cases.front(), system);
     system.advance_time(step_s);
   }
 }
@@ -167,7 +180,7 @@ std::vector<AcCase> draw_stable_cases(const Grid& grid, const SystemOptions& opt
       std::min(*largest, probe_load_share * std::reduce(load_mw.begin(), load_mw.end()));
   FrequencyEnvelope envelope;
   const std::vector<Draw> draws = simulate_cases(
-      {options, {}, probe_mw, balance_contingency(grid, inputs, {})}, cases, envelope);
+      {options, {}, {probe_mw}, balance_contingency(grid, inputs, {})}, cases, envelope);
   std::vector<AcCase> stable_cases;
   for (std::size_t index = 0; index < draw_count; ++index) {
     if (draws[index].has_power_flow && !draws[index].is_unstable()) {
@@ -179,6 +192,11 @@ std::vector<AcCase> draw_stable_cases(const Grid& grid, const SystemOptions& opt
 
 }  // namespace
 
+double sum_relief_mw(const std::vector<BatteryRelief>& batteries) {
+  return std::transform_reduce(batteries.begin(), batteries.end(), 0.0, std::plus(),
+                               std::mem_fn(&BatteryRelief::mw));
+}
+
 std::string ContingencyOutcome::describe_failures() const {
   return fmt::format("{} in {} of {} simulations",
                      collapse_count > 0 ? "collapses the grid" : "passes a frequency limit",
@@ -187,8 +205,8 @@ std::string ContingencyOutcome::describe_failures() const {
 
 ContingencyOutcome simulate_contingency(const Grid& grid, const SystemOptions& options,
                                         const ModelInputs& inputs, const Contingency& contingency,
-                                        const std::vector<double>& bus_shed_mw) {
-  const Simulation simulation{options, contingency, bus_shed_mw,
+                                        const Relief& relief) {
+  const Simulation simulation{options, contingency, relief,
                               balance_contingency(grid, inputs, contingency)};
   ContingencyOutcome outcome{.nadir_hz = options.nominal_hz, .peak_hz = options.nominal_hz};
   const std::vector<Draw> draws =

@@ -27,10 +27,22 @@ struct ContingencyOutcome {
   std::string describe_failures() const;
 };
 
-/// Simulates 10 s. All of `bus_shed_mw` opens at the slowest promised relief time, and no later
-/// round follows. The result depends on the arguments alone.
+struct BatteryRelief {
+  UnitId unit{};
+  double mw = 0;
+};
+
+double sum_relief_mw(const std::vector<BatteryRelief>& batteries);
+
+struct Relief {
+  std::vector<double> bus_shed_mw;
+  std::vector<BatteryRelief> batteries;
+};
+
+/// Simulates 10 s. Feeders open, and batteries begin to respond, at the slowest promised relief
+/// time. No later round follows. The result depends on the arguments alone.
 ContingencyOutcome simulate_contingency(const Grid& grid, const SystemOptions& options,
                                         const ModelInputs& inputs, const Contingency& contingency,
-                                        const std::vector<double>& bus_shed_mw);
+                                        const Relief& relief);
 
 }  // namespace zomara

@@ -21,7 +21,8 @@ std::string format_method(const SystemOptions& options) {
   return fmt::format(
       "<h2>Method</h2><p>Each contingency is simulated for 10 s on the AC network, with 16 draws "
       "of "
-      "the data that a utility does not know exactly. The cheapest feeders that match each "
+      "the data that a utility does not know exactly. Armed batteries go first. The cheapest "
+      "feeders that match each "
       "island's deficit open 250 ms after it. A contingency passes if they are within 10% of the "
       "deficit, and in every draw the machines stay in step and each live substation stays "
       "between {:g} and {:g} Hz. No relay fails, and no later round or fixed stage helps. The "

@@ -181,6 +181,7 @@ std::string format_what_if(const Json& result) {
       "Deficit      {deficit_mw} MW, and a surplus of {surplus_mw} MW\n"
       "Frequency    {nadir_hz} to {peak_hz} Hz\n"
       "Shed         {shed_mw} MW, {customer_count} customers\n"
+      "Batteries    {battery_mw} MW\n"
       "Dead island  {dark_customer_count} customers\n"
       "Feeders      {feeders}\n",
       result);

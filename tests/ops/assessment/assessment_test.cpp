@@ -118,6 +118,19 @@ TEST_F(CoverageTest, LossOfEveryUnitLeavesEveryCustomerDark) {
   EXPECT_EQ(coverage.cut.dark_customer_count, 95'000);
 }
 
+TEST_F(CoverageTest, ArmedBatteriesGoBeforeFeeders) {
+  grid = load_grid(ZOMARA_SOURCE_DIRECTORY "/examples/batteries");
+  const CoverageInputs inputs = make_coverage_inputs(grid, grid.dispatches.front());
+  const Coverage small = assess_contingency(grid, {}, inputs, {{UnitId{6}}});
+  EXPECT_TRUE(small.is_covered());
+  EXPECT_NEAR(small.cut.battery_mw, 36, 0.01);
+  EXPECT_TRUE(small.cut.rank_indexes.empty());
+  EXPECT_NEAR(small.outcome->envelope.min_hz.back(), 50, 0.02);
+  const Coverage large = assess_contingency(grid, {}, inputs, {{UnitId{0}}});
+  EXPECT_TRUE(large.is_covered());
+  EXPECT_NEAR(large.cut.shed_mw, 170 - 50, 2);
+}
+
 TEST_F(CoverageTest, ReportHasStagesPlotsAndVerdictsAndEscapesNames) {
   grid.units.front().name = "<G01>";
   const std::string html = format_assessment(grid, {}, "a&b", assess_grid(grid, {}));

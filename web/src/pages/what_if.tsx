@@ -29,6 +29,8 @@ function WhatIfSummary({ result }: { result: WhatIf }) {
         <strong>{formatCount(result.feeder_count, "feeder")}</strong> would open, with{" "}
         {formatNumber(result.shed_mw, 1, "MW")} and{" "}
         <strong>{formatCount(result.customer_count, "customer")}</strong>.
+        {!!result.battery_mw &&
+          ` Batteries would give ${formatNumber(result.battery_mw, 1, "MW")}.`}
         {result.dark_customer_count > 0 &&
           ` ${formatCount(result.dark_customer_count, "customer")} would be in a dead island.`}{" "}
         Frequency stays between {formatNumber(result.nadir_hz, 2)} and{" "}
