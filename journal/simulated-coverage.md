@@ -21,3 +21,8 @@ It also ignored over-frequency, stations and splits.
 
 A single validity for the whole list would never be reached on a large grid, where one pass takes longer than the loads hold still. Each contingency has its own,
 and a job simulates the few that need it most, the largest unit first. The coordinator's logic only offers jobs, so studies run none and pay nothing.
+
+## Against whole studies
+
+With each of 43 lines removed in turn, coverage said "no" for 23 of the 129 trips of G01 to G03 at peak. One study each, from seed 708400:
+0 of 30 random "yes" cases broke a promise, and 6 of 20 "no" cases did, 4 of them by a collapse. A "no" needs only one failed draw of 16, so it is cautious.
