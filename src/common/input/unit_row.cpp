@@ -77,6 +77,14 @@ void parse_control(const CsvRow& row, Unit& unit) {
   if (unit.control == UnitControl::relief && unit.energy_mwh == 0) {
     row.throw_error("armed_for = relief needs type = battery and an energy_mwh above 0");
   }
+  // Feeders wait for a battery. At 2 Hz/s, this lag costs half of the allowed fall of frequency.
+  constexpr double max_relief_lag_s = 0.3;
+  if (const double lag_s = unit.servo_time_s + unit.turbine_time_s;
+      unit.control == UnitControl::relief && lag_s > max_relief_lag_s + 1e-9) {
+    row.throw_error(fmt::format(
+        "armed_for = relief needs servo_time_s + turbine_time_s of at most {} s, got {:g}",
+        max_relief_lag_s, lag_s));
+  }
   if (unit.control != UnitControl::none && unit.kind == UnitKind::condenser) {
     row.throw_error(fmt::format("a condenser has no output, so armed_for cannot be {}", *name));
   }

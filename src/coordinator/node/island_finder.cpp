@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/core/firm_capacity.hpp"
 #include "model/ac/islands.hpp"
 
 namespace zomara {
@@ -124,8 +125,7 @@ class IslandFinder {
 void add_unit(const Grid& grid, UnitId id, double output_mw, GridIsland& island) {
   const Unit& unit = grid[id];
   island.units.push_back(id);
-  // Solar and wind cannot be dispatched above their output.
-  island.online_capacity_mw += unit.kind == UnitKind::inverter ? output_mw : unit.max_mw;
+  island.online_capacity_mw += get_firm_capacity_mw(unit, output_mw);
   island.kinetic_energy_mw_s += unit.get_kinetic_energy_mw_s();
   island.generation_mw += output_mw;
 }

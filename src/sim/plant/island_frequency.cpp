@@ -1,5 +1,7 @@
 #include "sim/plant/island_frequency.hpp"
 
+#include "common/core/firm_capacity.hpp"
+
 namespace zomara {
 
 std::vector<IslandFrequencyRecord> measure_island_frequencies(GridTime time, const Grid& grid,
@@ -18,7 +20,7 @@ std::vector<IslandFrequencyRecord> measure_island_frequencies(GridTime time, con
     }
     const std::size_t island = islands.get_island(unit.bus);
     FrequencyRecord& row = records[island].frequency;
-    const double capacity_mw = unit.kind == UnitKind::inverter ? state.unit_mw[index] : unit.max_mw;
+    const double capacity_mw = get_firm_capacity_mw(unit, state.unit_mw[index]);
     row.capacity_mw += capacity_mw;
     row.headroom_mw += capacity_mw - state.unit_mw[index];
     if (unit.is_synchronous()) {

@@ -8,7 +8,7 @@ if(ZOMARA_SANITIZERS)
 endif()
 
 # Debian installs pymodbus for its own interpreter.
-foreach(name BackupTrip Commissioning Goose Meters MixedProtocols)
+foreach(name BackupTrip Battery Commissioning Goose Meters MixedProtocols)
   string(REGEX REPLACE "([a-z])([A-Z])" "\\1_\\2" file_stem ${name})
   string(TOLOWER ${file_stem} file_stem)
   add_test(NAME DevicesRealTime.${name}

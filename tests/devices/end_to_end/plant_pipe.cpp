@@ -2,7 +2,8 @@
 //
 // Each input line is "COMMAND TIME_NS INDEX". "step" advances one sample and writes native doubles:
 // the mean frequency, then each feeder's frequency, voltage, load, connected load and open flag,
-// then each unit's MW, Mvar and online flag.
+// then each unit's MW, Mvar and online flag. "set_offset" gives the last unit an offset of INDEX
+// hundredths of a MW.
 
 #include <iostream>
 
@@ -35,9 +36,14 @@ void serve_commands(const Grid& grid, Plant& plant) {
   std::string name;
   std::int64_t time_ns = 0;
   std::uint32_t index = 0;
+  UnitCommand offset{to_id<UnitId>(grid.units.size() - 1)};
   while (std::cin >> name >> time_ns >> index) {
     const GridTime time = to_grid_time(time_ns);
-    if (name == "step") {
+    if (name == "set_offset") {
+      offset.offset_mw = static_cast<float>(index) / 100;
+    } else if (name == "step") {
+      offset.expiry = plant.get_time() + unit_command_lifetime;
+      plant.command_unit(plant.get_time(), offset);
       plant.advance_sample();
       write_sample(grid, plant);
     } else if (name == "trip_unit") {

@@ -61,6 +61,13 @@ TEST_F(BatteryStudy, ExchangesEmptyingBatteryForFeeders) {
   EXPECT_LT(record.unit_commands.back().delivered_mw, 1);
 }
 
+TEST_F(BatteryStudy, KeepsReliefThroughFalseTripOfItsMeter) {
+  const IncidentSummary incident = study_small_island(
+      "duration_s = 12",
+      "[[event]]\nat_s = 2.5\ntype = 'meter_fault'\nunit = 'B02'\nstate = 'false_trip'");
+  EXPECT_GT(incident.battery_mw, 11);
+}
+
 TEST_F(BatteryStudy, ReplacesBatteryThatFailsAfterTheIncident) {
   study_small_island("duration_s = 25",
                      "[[event]]\nat_s = 14\ntype = 'control_fault'\nunit = 'B02'");
