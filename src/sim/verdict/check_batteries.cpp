@@ -30,7 +30,11 @@ void check_batteries_first(const RecordIndex& run, ViolationList& violations) {
       continue;
     }
     const double shed_mw = incident.get_shed_mw(time_s);
-    const double unused_mw = headroom_mw - get_battery_relief_mw(run, incident, time_s);
+    // Load that drops after feeders have opened can only be answered by the batteries.
+    const double dropped_mw =
+        std::max(0.0, -get_switched_load_mw(run.scenario, incident, incident.get_last_loss_s()));
+    const double unused_mw =
+        headroom_mw - dropped_mw - get_battery_relief_mw(run, incident, time_s);
     if (std::min(shed_mw, unused_mw) > get_shed_tolerance_mw(incident.deficit_mw)) {
       violations.add_violation("battery_unused",
                                "incident at {:.2f} s: shed {:.1f} MW while batteries had {:.1f} MW "
