@@ -15,6 +15,8 @@ It also ignored over-frequency, stations and splits.
 
 - **Counting every draw** said "no" for 20 of 35 unit trips of the intact grid. One draw of the 16 swings apart with no event at all, which a running grid
   refutes. Each draw now first takes a load step of 1%, and is left out if its swing grows. Then all 35 are covered.
+- **A probe that only excluded growing swings** still said "no" for 122 of 452 contingencies of 30 random intact dispatches, always for one barely damped draw.
+  A floor of 0.1 Hz on the final swing gave 25, a probe at the largest unit 16, and requiring the probe's swing to decay by 10% in 2 s none.
 - **Answering "unknown" when most draws fail that probe** hid the very case that began this work: with L02 out, most do. They all count then.
 
 ## Staleness
@@ -24,5 +26,5 @@ and a job simulates the few that need it most, the largest unit first. The coord
 
 ## Against whole studies
 
-With each of 43 lines removed in turn, coverage said "no" for 23 of the 129 trips of G01 to G03 at peak. One study each, from seed 708400:
-0 of 30 random "yes" cases broke a promise, and 6 of 20 "no" cases did, 4 of them by a collapse. A "no" needs only one failed draw of 16, so it is cautious.
+With each of 43 lines removed in turn, coverage says "no" for 22 of the 129 trips of G01 to G03 at peak. One study each, from seed 708500:
+0 of 30 random "yes" cases broke a promise, and 4 of 10 "no" cases did, 3 of them by a collapse. A "no" needs only one failed draw of 16, so it is cautious.

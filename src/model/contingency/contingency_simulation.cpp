@@ -23,12 +23,20 @@ static_assert(steps_per_value * step_s == envelope_period_s);
 constexpr double min_deviation_pu = -0.05;
 constexpr double max_deviation_pu = 0.04;
 
-/// A swing between substations is unstable if it is larger in the last 2 s than in the 2 s before.
-/// A smaller one than this may be rounding.
-constexpr double min_spread_hz = 1e-3;
+/// A swing between substations is too large if, in the last 2 s, it exceeds both of these.
+struct SwingLimit {
+  double growth_ratio = 0;  ///< On its size in the 2 s before.
+  double spread_hz = 0;
+};
+
+/// That is under 1% of damping at 1 Hz, where grids are operated with 3%. Less may be rounding.
+constexpr SwingLimit undamped_limit{0.9, 1e-3};
+/// Operators have minutes to correct a smaller swing that has only just begun to grow.
+constexpr SwingLimit unstable_limit{1, 0.1};
 constexpr int spread_step_count = 200;
 
-/// A step of this share of the load excites the swings, and changes the operating point little.
+/// A step of this share of the load, at the largest unit, excites the swings, and changes the
+/// operating point little.
 constexpr double probe_load_share = 0.01;
 
 struct Simulation {
@@ -46,8 +54,9 @@ struct Draw {
   double peak_hz = 0;
   std::array<double, 2> spreads_hz{};  ///< In the last two periods of `spread_step_count`.
 
-  bool is_unstable() const {
-    return has_collapsed || spreads_hz[0] > std::max(spreads_hz[1], min_spread_hz);
+  bool exceeds_limit(const SwingLimit& limit) const {
+    return has_collapsed ||
+           spreads_hz[0] > std::max(limit.growth_ratio * spreads_hz[1], limit.spread_hz);
   }
 };
 
@@ -164,7 +173,7 @@ std::vector<Draw> simulate_cases(const Simulation& simulation, std::span<const A
   return draws;
 }
 
-/// The real grid is running, which refutes a draw that has no power flow or is unstable with no
+/// The real grid is running, which refutes a draw that has no power flow or is undamped with no
 /// contingency. If that is most of them, the state itself is at its limit, and all count.
 std::vector<AcCase> draw_stable_cases(const Grid& grid, const SystemOptions& options,
                                       const ModelInputs& inputs) {
@@ -174,16 +183,16 @@ std::vector<AcCase> draw_stable_cases(const Grid& grid, const SystemOptions& opt
     cases.push_back(draw_case(grid, options, inputs, {}, 0, random));
   }
   const std::vector<double>& load_mw = inputs.bus_load_mw;
-  const auto largest = std::ranges::max_element(load_mw);
+  const auto largest = std::ranges::max_element(inputs.output_mw) - inputs.output_mw.begin();
   std::vector<double> probe_mw(load_mw.size());
-  probe_mw[largest - load_mw.begin()] =
-      std::min(*largest, probe_load_share * std::reduce(load_mw.begin(), load_mw.end()));
+  probe_mw[to_index(grid.units[largest].bus)] =
+      -probe_load_share * std::reduce(load_mw.begin(), load_mw.end());
   FrequencyEnvelope envelope;
   const std::vector<Draw> draws = simulate_cases(
       {options, {}, {probe_mw}, balance_contingency(grid, inputs, {})}, cases, envelope);
   std::vector<AcCase> stable_cases;
   for (std::size_t index = 0; index < draw_count; ++index) {
-    if (draws[index].has_power_flow && !draws[index].is_unstable()) {
+    if (draws[index].has_power_flow && !draws[index].exceeds_limit(undamped_limit)) {
       stable_cases.push_back(cases[index]);
     }
   }
@@ -215,7 +224,7 @@ ContingencyOutcome simulate_contingency(const Grid& grid, const SystemOptions& o
       std::ranges::none_of(simulation.balance.deficits_mw, &std::optional<double>::has_value);
   for (const Draw& draw : draws) {
     if (draw.has_power_flow) {
-      const bool has_collapsed = is_dead || draw.is_unstable();
+      const bool has_collapsed = is_dead || draw.exceeds_limit(unstable_limit);
       const double nadir_hz = is_dead ? options.nominal_hz * (1 + min_deviation_pu) : draw.nadir_hz;
       ++outcome.draw_count;
       outcome.collapse_count += has_collapsed ? 1 : 0;

@@ -19,7 +19,7 @@ function splitNames(text: string | undefined, items: { name: string }[]) {
 
 function WhatIfSummary({ result }: { result: WhatIf }) {
   return (
-    <div role="group" aria-label="Result">
+    <div class="what-if-result" role="group" aria-label="Result">
       <p>
         Loss of <strong>{result.name}</strong>. Covered: <CoverageState row={result} />{" "}
         {result.reason}
