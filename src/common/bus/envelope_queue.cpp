@@ -51,9 +51,10 @@ void EnvelopeQueue::take_envelopes(const EnvelopeHandler& handle_envelope) {
 }
 
 std::shared_ptr<RelayQueues> map_relay_queues(const std::filesystem::path& runtime_directory,
-                                              NodeId relay) {
-  return map_shared_file<RelayQueues>(runtime_directory /
-                                      ("relay-queues-" + std::to_string(relay.index)));
+                                              NodeId source) {
+  return map_shared_file<RelayQueues>(
+      runtime_directory /
+      (std::string(to_string(source.role)) + "-queues-" + std::to_string(source.index)));
 }
 
 }  // namespace zomara

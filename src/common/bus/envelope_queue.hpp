@@ -7,6 +7,8 @@
 #include <span>
 
 #include "common/protocol/bundle.hpp"
+#include "common/protocol/frame_assembler.hpp"
+#include "common/protocol/uplink_schedule.hpp"
 #include "common/transport/routes.hpp"
 
 namespace zomara {
@@ -45,8 +47,8 @@ class EnvelopeQueue {
   std::span<std::atomic<std::uint64_t>> words_;
 };
 
-/// The queues between one relay and its host's gateways. Their positions are adjacent, because a
-/// relay reads them all at each sample with cold caches.
+/// The queues between one relay or meter and its host's gateways. Their positions are adjacent,
+/// because a relay reads them all at each sample with cold caches.
 struct RelayQueues {
   static constexpr std::uint64_t current_version = 1;
 
@@ -60,6 +62,16 @@ struct RelayQueues {
     return {inbound_positions.at(lane), inbound_words.at(lane)};
   }
 
+  void set_uplink(UplinkId uplink) { uplink_number = to_index(uplink) + 1; }
+
+  /// Call it after queueing a sample's report.
+  void set_progress(const SourceProgress& progress) {
+    report_ns = to_nanoseconds(progress.report_time);
+    sample_ns = to_nanoseconds(progress.sample_time);
+  }
+
+  SourceProgress get_progress() const { return {to_grid_time(sample_ns), to_grid_time(report_ns)}; }
+
   std::atomic<std::uint64_t> version;
   alignas(64) EnvelopeQueue::Positions report_positions;
   EnvelopeQueue::Positions control_positions;
@@ -67,9 +79,16 @@ struct RelayQueues {
   std::array<std::atomic<std::uint64_t>, EnvelopeQueue::max_word_count> report_words;
   std::array<std::atomic<std::uint64_t>, 1024> control_words;
   std::array<std::array<std::atomic<std::uint64_t>, 512>, lane_count> inbound_words;
+
+  // Earlier releases map the file up to here.
+  std::atomic<bool> has_frame_sender;        ///< The report queue may hold other sampled messages.
+  std::atomic<std::uint32_t> uplink_number;  ///< 1 more than the `UplinkId`, once that is set.
+  std::atomic<std::int64_t> sample_ns;
+  std::atomic<std::int64_t> report_ns;
+  UplinkSchedule schedule;  ///< That of the first source of an uplink counts.
 };
 
 std::shared_ptr<RelayQueues> map_relay_queues(const std::filesystem::path& runtime_directory,
-                                              NodeId relay);
+                                              NodeId source);
 
 }  // namespace zomara

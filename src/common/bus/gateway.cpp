@@ -25,12 +25,12 @@ Duration get_time_until_poll(std::size_t lane, Duration period = poll_period) {
 }
 
 /// A gateway has no other routes, so it cannot be made to send anywhere else.
-std::vector<NodeRoute> list_routes(const NodeConfig& config, Channel channel, Role role) {
+std::vector<NodeRoute> list_routes(const NodeConfig& config, Role role) {
   const bool is_bundled = role == Role::concentrator;
   std::vector<NodeRoute> routes;
   for (const Peer& peer : config.peers) {
     if (peer.id.role == role && (is_bundled || peer.host_index == config.self.host_index)) {
-      routes.push_back({peer.id, get_channel_endpoint(peer, channel), is_bundled});
+      routes.push_back({peer.id, get_channel_endpoint(peer, Channel::control), is_bundled});
     }
   }
   return routes;
@@ -38,9 +38,8 @@ std::vector<NodeRoute> list_routes(const NodeConfig& config, Channel channel, Ro
 
 }  // namespace
 
-Gateway::Port::Port(const NodeConfig& config, Channel port_channel, Role destination_role)
-    : channel(port_channel),
-      role(destination_role),
+Gateway::Port::Port(const NodeConfig& config, Role destination_role)
+    : role(destination_role),
       config_updates(config),
       socket(config.self.id,
              role == Role::relay ? config.self.get_endpoint(gateway_port_offset)
@@ -50,9 +49,9 @@ Gateway::Port::Port(const NodeConfig& config, Channel port_channel, Role destina
 }
 
 void Gateway::Port::set_peers(const NodeConfig& config) {
-  socket.set_routes(list_routes(config, channel, role));
+  socket.set_routes(list_routes(config, role));
   queues.clear();
-  for (const NodeRoute& route : list_routes(config, channel, Role::relay)) {
+  for (const NodeRoute& route : list_routes(config, Role::relay)) {
     if (queues_by_relay.find_value(route.destination) == nullptr) {
       queues_by_relay.add_value(route.destination) =
           map_relay_queues(config.runtime_directory, route.destination);
@@ -69,25 +68,34 @@ void Gateway::Port::apply_config_update() {
 
 Gateway::Gateway(const NodeConfig& config)
     : lane_(BusNodes(config).get_lane(config.self)),
+      link_kbit_s_(config.options.link_kbit_s),
+      clock_(config.runtime_directory),
       urgent_poll_period_(std::min<Duration>(
           poll_period, config.server_counts.concentrator_count * urgent_datagram_interval)),
       layout_(map_bus_layout(config.runtime_directory)),
-      inbound_(config, Channel::control, Role::relay),
-      notices_(config, Channel::control, Role::concentrator),
-      reports_(config, Channel::report, Role::concentrator) {}
+      inbound_(config, Role::relay),
+      notices_(config, Role::concentrator),
+      frames_(config) {}
 
-void Gateway::forward_outbound(Channel channel) {
-  Port& port = channel == Channel::report ? reports_ : notices_;
-  port.apply_config_update();
-  const EnvelopeHandler queue_envelope = [&](const RoutedEnvelope& envelope) {
-    port.socket.queue_envelope(envelope);
-  };
-  for (const std::shared_ptr<RelayQueues>& queues : port.queues) {
-    if (EnvelopeQueue queue = queues->get_outbound_queue(channel); !queue.is_empty()) {
-      queue.take_envelopes(queue_envelope);
+void Gateway::forward_outbound(GridTime now) {
+  notices_.apply_config_update();
+  for (const std::shared_ptr<RelayQueues>& queues : notices_.queues) {
+    EnvelopeQueue queue = queues->get_outbound_queue(Channel::control);
+    if (queue.is_empty()) {
+      continue;
     }
+    const auto* first_queues =
+        notices_.queues_by_relay.find_value({Role::relay, queues->uplink_number - 1});
+    UplinkSchedule& schedule = (first_queues != nullptr ? *first_queues : queues)->schedule;
+    queue.take_envelopes([&](const RoutedEnvelope& envelope) {
+      // Log records are the deferrable messages of this queue.
+      if (schedule.admit_datagram(now, link_kbit_s_, datagram_header_size + envelope.bytes.size(),
+                                  envelope.is_deferrable)) {
+        notices_.socket.queue_envelope(envelope);
+      }
+    });
   }
-  port.socket.flush_envelopes();
+  notices_.socket.flush_envelopes();
 }
 
 bool Gateway::forward_inbound() {
@@ -108,7 +116,7 @@ void Gateway::serve_notices(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const std::uint32_t count = layout_->gateway_futex.get_count();
     const bool was_notified = layout_->is_gateway_notified.exchange(false);
-    forward_outbound(Channel::control);
+    forward_outbound(clock_.get_now().grid);
     if (was_notified) {
       layout_->notification_ns = to_nanoseconds(std::chrono::steady_clock::now());
       std::this_thread::sleep_for(batching_delay);
@@ -120,7 +128,7 @@ void Gateway::serve_notices(const std::stop_token& stop) {
 void Gateway::serve_reports(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::urgent);  // A round excludes a relay whose reports are late.
   while (!stop.stop_requested()) {
-    forward_outbound(Channel::report);
+    send_frames(clock_.get_now());
     const bool is_urgent =
         std::chrono::steady_clock::now() - to_monotonic_time(layout_->notification_ns) <
         2 * sample_period;
@@ -143,9 +151,10 @@ void Gateway::serve_inbound(const std::stop_token& stop) {
 }
 
 void Gateway::add_counters(CounterTotals& totals) const {
-  for (const Port* port : {&inbound_, &notices_, &reports_}) {
+  for (const Port* port : {&inbound_, &notices_}) {
     port->counters.add_to(totals);
   }
+  frames_.get_counters().add_to(totals);
 }
 
 void Gateway::forward_broadcasts(Now now, ControlChannel& channel) const {

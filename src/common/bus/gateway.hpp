@@ -2,25 +2,29 @@
 
 #include <stop_token>
 
-#include "common/bus/envelope_queue.hpp"
+#include "common/bus/clock.hpp"
+#include "common/bus/frame_sender.hpp"
 #include "common/transport/control_channel.hpp"
 
 namespace zomara {
 
 struct BusLayout;
 
-/// Forwards wide-area traffic between a host's relays and the concentrators, with many envelopes in
-/// each datagram. It opens no relay's envelope and keeps no state. The gateways of both lanes take
-/// from the same queues, so either carries all outbound traffic by itself (journal/gateway.md).
+/// Forwards wide-area traffic between a host's relays and the concentrators: reports in frames, and
+/// all else as sealed envelopes, with many in each datagram. It keeps no state. The gateways of
+/// both lanes take from the same queues, so either carries all outbound traffic by itself
+/// (journal/gateway.md).
 ///
-/// Broadcasts, inbound bundles and each outbound channel may each have their own thread.
+/// Broadcasts, inbound bundles, frames and outbound messages may each have their own thread.
 class Gateway {
  public:
   /// `config` is that of a bus node. Throws `InputError` if the port cannot be bound.
   explicit Gateway(const NodeConfig& config);
 
-  /// Sends what the relays have queued on the wide-area `channel`.
-  void forward_outbound(Channel channel);
+  /// Sends what the relays have queued on the control channel.
+  void forward_outbound(GridTime now);
+
+  void send_frames(Now now) { frames_.send_frames(now); }
 
   /// Passes one batch of bundles to the relays. Returns true if more may be waiting.
   bool forward_inbound();
@@ -40,11 +44,10 @@ class Gateway {
   /// One thread's socket, and its own mapping of the relays' queues.
   struct Port {
     /// `destination_role` is relay or concentrator.
-    Port(const NodeConfig& config, Channel port_channel, Role destination_role);
+    Port(const NodeConfig& config, Role destination_role);
     void set_peers(const NodeConfig& config);
     void apply_config_update();
 
-    Channel channel;
     Role role;
     ConfigSubscription config_updates;
     std::vector<std::shared_ptr<RelayQueues>> queues;
@@ -54,11 +57,13 @@ class Gateway {
   };
 
   std::size_t lane_;
+  double link_kbit_s_;
+  HostClock clock_;
   Duration urgent_poll_period_;
   std::shared_ptr<BusLayout> layout_;
   Port inbound_;
   Port notices_;
-  Port reports_;
+  FrameSender frames_;
 };
 
 }  // namespace zomara

@@ -11,6 +11,7 @@ RelayNetwork::RelayNetwork(const NodeConfig& config, GridTime start_time)
                                                config.server_counts.concentrator_count)),
       broadcast_stamps_{start_time, start_time},
       self_(config.self.id),
+      has_link_limit_(config.options.link_kbit_s > 0),
       reports_use_control_channel_(config.options.naive_shared_queue),
       reports_are_basic_(!config.options.backup_trip),
       conditions_(config),
@@ -19,6 +20,7 @@ RelayNetwork::RelayNetwork(const NodeConfig& config, GridTime start_time)
       control_(config, start_time, {.receive_batch_size = 8}) {
   if (!BusNodes(config).get_nodes(config.self.host_index).empty()) {
     queues_ = map_relay_queues(config.runtime_directory, self_);
+    queues_->set_uplink(to_uplink(config.substation_feeders.front()));
     reports_.set_bypass(std::bind_front(&RelayNetwork::push_envelope, this, Channel::report));
     control_.set_bypass(std::bind_front(&RelayNetwork::push_envelope, this, Channel::control));
   }
@@ -26,11 +28,24 @@ RelayNetwork::RelayNetwork(const NodeConfig& config, GridTime start_time)
 
 bool RelayNetwork::push_envelope(Channel channel, const RoutedEnvelope& envelope) {
   has_urgent_envelope_ |= channel == Channel::control && !envelope.is_deferrable;
-  return queues_->get_outbound_queue(channel).push_envelope(envelope);
+  return queues_->get_outbound_queue(is_sending_sampled_ ? Channel::report : channel)
+             .push_envelope(envelope) ||
+         has_link_limit_;
 }
 
 void RelayNetwork::send_messages(Now now, Outbox& outbox) {
+  Outbox sampled_messages;
+  std::erase_if(outbox, [&](const OutgoingMessage& outgoing) {
+    const bool is_framed = queues_ && queues_->has_frame_sender && is_sampled(*outgoing.message);
+    if (is_framed) {
+      sampled_messages.push_back(outgoing);
+    }
+    return is_framed;
+  });
   control_.send_messages(now, outbox);
+  is_sending_sampled_ = true;
+  control_.send_messages(now, sampled_messages);
+  is_sending_sampled_ = false;
   if (std::exchange(has_urgent_envelope_, false)) {
     layout_->notify_gateway();
   }
@@ -56,6 +71,9 @@ void RelayNetwork::send_report(Now now, NodeId destination, const Report& report
     reports_.queue_payload(now, destination, encoded);
   }
   reports_.flush_payloads(now);
+  if (queues_ && !get_isolation().is_outbound_blocked) {
+    queues_->set_progress({report.sample_time, now.grid});
+  }
 }
 
 void RelayNetwork::expedite_reports() { layout_->notify_gateway(); }

@@ -10,7 +10,8 @@ namespace zomara {
 struct BusLayout;
 
 /// A relay's end of the wide-area network. With a gateway on its host it uses shared memory, so a
-/// quiet sample makes no system call. Without one, or while a queue is full, it uses its sockets.
+/// quiet sample makes no system call. Without one, or while a queue is full and the link has no
+/// limit, it uses its sockets.
 class RelayNetwork {
  public:
   /// `start_time` is the sample clock now. Throws `InputError` if the port cannot be bound.
@@ -62,6 +63,8 @@ class RelayNetwork {
   std::array<GridTime, 2> broadcast_stamps_;  ///< The newest read, in the order of the pair.
   NodeId self_;
   bool has_urgent_envelope_ = false;
+  bool is_sending_sampled_ = false;  ///< The control channel's envelopes join the reports.
+  bool has_link_limit_;
   bool reports_use_control_channel_;
   bool reports_are_basic_;  ///< No node reads the masks, so a rolling update loses no report.
   double copy_credit_ = 0;  ///< The fraction of a report left over from a storm factor.

@@ -41,10 +41,14 @@ void read_secret_keys(const TomlTable& root, NodeConfig& config) {
   }
 }
 
-void read_relay_fields(const TomlTable& root, NodeConfig& config) {
+void read_substation_field(const TomlTable& root, NodeConfig& config) {
   for (const NodeId relay : read_nodes_field(root, "substation_relays")) {
     config.substation_feeders.push_back(to_id<FeederId>(relay.index));
   }
+}
+
+void read_relay_fields(const TomlTable& root, NodeConfig& config) {
+  read_substation_field(root, config);
   config.is_sheddable = root.get_boolean("sheddable");
   if (root.contains("fallback_hz")) {
     config.fallback_hz = root.get_number("fallback_hz", {30, 70});
@@ -53,13 +57,17 @@ void read_relay_fields(const TomlTable& root, NodeConfig& config) {
   }
 }
 
-std::string format_relay_fields(const NodeConfig& config) {
+std::string format_substation_field(const NodeConfig& config) {
   std::vector<NodeId> relays;
   relays.reserve(config.substation_feeders.size());
   for (const FeederId feeder : config.substation_feeders) {
     relays.push_back(to_node(feeder));
   }
-  std::string text = format_nodes_field("substation_relays", relays);
+  return format_nodes_field("substation_relays", relays);
+}
+
+std::string format_relay_fields(const NodeConfig& config) {
+  std::string text = format_substation_field(config);
   text += fmt::format("sheddable = {}\n", config.is_sheddable);
   if (config.fallback_hz) {
     text += fmt::format("fallback_hz = {}\nfallback_delay_s = {}\n", *config.fallback_hz,
@@ -114,6 +122,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
     read_relay_fields(root, config);
   } else if (config.self.id.role == Role::meter) {
     config.link_relays = read_nodes_field(root, "link_relays");
+    read_substation_field(root, config);
     config.max_terminal_mva = root.get_number("max_terminal_mva", {0, 1e9});
     config.accepts_commands =
         root.contains("accepts_commands") && root.get_boolean("accepts_commands");
@@ -160,6 +169,7 @@ std::string format_node_config(const NodeConfig& config, const std::filesystem::
     text += format_relay_fields(config);
   } else if (config.self.id.role == Role::meter) {
     text += format_nodes_field("link_relays", config.link_relays);
+    text += format_substation_field(config);
     text += fmt::format("max_terminal_mva = {}\n", config.max_terminal_mva);
     text += config.accepts_commands ? "accepts_commands = true\n" : "";
   }

@@ -65,6 +65,7 @@ struct NodeConfig {
   std::size_t relay_count = 0;
 
   /// For relays: the substation's feeders in breaker order, and the fixed stage if it has one.
+  /// A meter has the first feeder of the substation whose link it shares, if any.
   std::vector<FeederId> substation_feeders;
   bool is_sheddable = true;
   std::optional<double> fallback_hz;

@@ -46,6 +46,10 @@ struct SystemOptions {
   double measurement_window_cycles = 2;  ///< The length of the phasor filter.
   double network_delay_s = 0.02;         ///< The longest one-way delay for which order is exact.
 
+  /// The rate of the slowest substation's link, within which nodes send by priority. With 0 they
+  /// send everything at once, and summaries and tables twice.
+  double link_kbit_s = 0;
+
   double frames_per_s = 50;    ///< Of the slowest PMU.
   double frame_latency_s = 0;  ///< The longest from a frame's time stamp until its arrival.
 
@@ -78,6 +82,7 @@ void visit_options(Options& options, Visitor&& visit) {
   visit("frames_per_s", options.frames_per_s);
   visit("frame_latency_s", options.frame_latency_s);
   visit("network_delay_s", options.network_delay_s);
+  visit("link_kbit_s", options.link_kbit_s);
   visit("standalone_loss_mw", options.standalone_loss_mw);
   visit("naive_load_lag_s", options.naive_load_lag_s);
   visit("naive_independent_shares", options.naive_independent_shares);

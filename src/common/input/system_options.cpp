@@ -45,6 +45,15 @@ void check_breaker_time_order(const SystemOptions& options, const TomlTable& tab
   }
 }
 
+/// On a slower link, a substation's frames are too late for the concentrators to use.
+void check_link_rate(const SystemOptions& options, const TomlTable& table) {
+  constexpr double min_link_kbit_s = 48;
+  if (options.link_kbit_s > 0 && options.link_kbit_s < min_link_kbit_s) {
+    table.throw_error("link_kbit_s", fmt::format("link_kbit_s must be 0 or at least {}, got {}",
+                                                 min_link_kbit_s, options.link_kbit_s));
+  }
+}
+
 std::vector<std::string> format_assignments(const SystemOptions& options) {
   std::vector<std::string> lines;
   visit_options(options, [&](std::string_view key, auto value) {
@@ -110,6 +119,7 @@ SystemOptions read_system_options(const TomlTable& root, WiringDefault wiring) {
   reject_removed_keys(table);
   table.reject_unknown_keys();
   check_breaker_time_order(options, table);
+  check_link_rate(options, table);
   check_frequency_order(options, table);
   return options;
 }

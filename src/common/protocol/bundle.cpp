@@ -110,6 +110,13 @@ bool BundleWriter::add_envelope(const RoutedEnvelope& envelope) {
   return true;
 }
 
+std::size_t get_bundle_size(std::size_t payload_size, std::size_t copy_count) {
+  // A copy has its own tag, destination and sequence number, and the masks for them.
+  constexpr std::size_t copy_size = 26;
+  return sizeof bundle_marker + sizeof(RecordHeader) + envelope_overhead + payload_size +
+         (copy_count - 1) * copy_size;
+}
+
 bool is_bundle(std::string_view datagram) { return datagram.starts_with(bundle_marker); }
 
 bool unpack_bundle(std::string_view datagram, const EnvelopeHandler& handle_envelope) {

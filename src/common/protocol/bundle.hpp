@@ -65,6 +65,9 @@ class BundleWriter {
   RecordBuffer previous_record_{};
 };
 
+/// An upper estimate of a bundle with `copy_count` envelopes of one payload.
+std::size_t get_bundle_size(std::size_t payload_size, std::size_t copy_count);
+
 /// Whether `datagram` starts as a bundle does. No envelope does.
 bool is_bundle(std::string_view datagram);
 

@@ -2,8 +2,48 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace zomara {
+namespace {
+
+using IndexList = google::protobuf::RepeatedField<std::uint32_t>;
+
+/// Each entry of `differences` is relative to the previous one. Returns true if any is removed.
+bool trim_differences(std::span<const FeederId> feeders, IndexList& differences) {
+  std::uint32_t index = 0;
+  std::uint32_t kept_index = 0;
+  int kept_count = 0;
+  for (const std::uint32_t difference : differences) {
+    index += difference;
+    if (std::ranges::binary_search(feeders, FeederId{index})) {
+      differences[kept_count++] = index - std::exchange(kept_index, index);
+    }
+  }
+  const bool has_changed = kept_count < differences.size();
+  differences.Truncate(kept_count);
+  return has_changed;
+}
+
+bool trim_lists(std::span<const FeederId> feeders, wire::IncidentSummary& summary) {
+  bool has_changed = trim_differences(feeders, *summary.mutable_excluded_feeders());
+  has_changed |= trim_differences(feeders, *summary.mutable_island_substations());
+  for (wire::IncidentSummary& island : *summary.mutable_islands()) {
+    has_changed |= trim_lists(feeders, island);
+  }
+  return has_changed;
+}
+
+}  // namespace
+
+std::shared_ptr<const wire::Message> trim_summary(const wire::IncidentSummary& summary,
+                                                  std::span<const FeederId> feeders) {
+  if (summary.excluded_feeders().empty() && summary.islands().empty()) {
+    return nullptr;
+  }
+  auto message = std::make_shared<wire::Message>();
+  return trim_lists(feeders, *message->mutable_incident_summary() = summary) ? message : nullptr;
+}
 
 void add_island_summary(wire::IncidentSummary island, std::span<const std::uint32_t> substations,
                         wire::IncidentSummary& summary) {

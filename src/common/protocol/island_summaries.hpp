@@ -1,10 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "common/core/ids.hpp"
-#include "common/protocol/incident.pb.h"
+#include "common/protocol/message.pb.h"
 
 // A host passes on only the newest summary of each concentrator, so one summary holds every island.
 // A substation is named by its first feeder.
@@ -20,6 +21,11 @@ std::vector<std::uint32_t> list_island_substations(const wire::IncidentSummary& 
 /// Returns the part of `summary` that describes the island of the substation.
 const wire::IncidentSummary& get_island_summary(const wire::IncidentSummary& summary,
                                                 FeederId first_feeder);
+
+/// Returns a message with `summary`, without the entries of its lists that name none of `feeders`,
+/// which ascend. Its size then does not grow with the grid. Returns null if no entry is removed.
+std::shared_ptr<const wire::Message> trim_summary(const wire::IncidentSummary& summary,
+                                                  std::span<const FeederId> feeders);
 
 /// Also sets the time of each island's part.
 void set_sent_time(std::int64_t sent_ns, wire::IncidentSummary& summary);

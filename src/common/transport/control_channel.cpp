@@ -1,8 +1,11 @@
 #include "common/transport/control_channel.hpp"
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <utility>
+
+#include "common/protocol/island_summaries.hpp"
 
 namespace zomara {
 namespace {
@@ -36,6 +39,7 @@ ControlChannel::ControlChannel(const NodeConfig& config, GridTime start_time,
                                const SocketOptions& options,
                                std::span<const std::uint8_t> lane_by_feeder)
     : SecureChannel(config, Channel::control, start_time, options, lane_by_feeder),
+      summary_copy_count_(get_summary_copy_count(config.options)),
       host_updates_(config) {
   set_hosts(config);
 }
@@ -52,7 +56,11 @@ void ControlChannel::set_hosts(const NodeConfig& config) {
       hosts_[peer.host_index].bus_nodes.push_back(peer.id);
     } else if (peer.id.role == Role::relay) {
       host_by_relay_.add_value(peer.id) = peer.host_index;
+      hosts_[peer.host_index].feeders.push_back(FeederId{peer.id.index});
     }
+  }
+  for (BroadcastHost& host : hosts_) {
+    std::ranges::sort(host.feeders);
   }
 }
 
@@ -60,7 +68,7 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
   if (const auto config = host_updates_.take_update()) {
     set_hosts(*config);
   }
-  const wire::Message* previous_message = nullptr;
+  std::shared_ptr<const wire::Message> previous_message;
   std::optional<Role> previous_role;
   const LinkLimits limits = get_links() != nullptr ? get_relay_impairment().link : LinkLimits();
   const auto queue_message = [&](const OutgoingMessage& outgoing, Duration link_delay) {
@@ -69,22 +77,23 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
     if (std::exchange(previous_role, role) == Role::relay && role != Role::relay) {
       flush_payloads(now);
     }
-    if (outgoing.message.get() != previous_message) {
+    if (outgoing.message != previous_message) {
       outgoing.message->SerializeToString(&serialized_message_);
-      previous_message = outgoing.message.get();
+      previous_message = outgoing.message;
       ++message_number_;
     }
     const Delivery delivery = get_delivery(*outgoing.message);
     // Each injected link has its own delay, so substations cannot share a broadcast then.
     if (delivery == Delivery::broadcast && !limits.is_active()) {
-      queue_broadcast(now, outgoing.destination);
+      queue_broadcast(now, outgoing);
     } else {
       queue_payload(now, outgoing.destination, serialized_message_,
                     delivery == Delivery::deferrable, link_delay);
     }
   };
   if (limits.is_active()) {
-    get_links()->transmit_messages(now.grid, limits, {Role::concentrator}, outbox, queue_message);
+    get_links()->transmit_messages(now.grid, limits, {Role::concentrator}, outbox,
+                                   summary_copy_count_, queue_message);
   } else {
     for (const OutgoingMessage& outgoing : outbox) {
       queue_message(outgoing, {});
@@ -94,15 +103,19 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
   outbox.clear();
 }
 
-void ControlChannel::queue_broadcast(Now now, NodeId destination) {
+void ControlChannel::queue_broadcast(Now now, const OutgoingMessage& outgoing) {
+  const NodeId destination = outgoing.destination;
   const std::uint32_t* host_index = host_by_relay_.find_value(destination);
   if (host_index == nullptr || hosts_[*host_index].bus_nodes.empty()) {
     return queue_payload(now, destination, serialized_message_);
   }
   BroadcastHost& host = hosts_[*host_index];
   if (std::exchange(host.last_message_number, message_number_) != message_number_) {
-    for (const NodeId bus_node : host.bus_nodes) {
-      queue_payload(now, bus_node, serialized_message_);
+    const auto trimmed = trim_summary(outgoing.message->incident_summary(), host.feeders);
+    const std::string payload = trimmed ? trimmed->SerializeAsString() : serialized_message_;
+    for (std::size_t copy = 0; copy < std::min(summary_copy_count_, host.bus_nodes.size());
+         ++copy) {
+      queue_payload(now, host.bus_nodes[host.sent_count++ % host.bus_nodes.size()], payload);
     }
   }
 }

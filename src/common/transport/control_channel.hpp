@@ -42,12 +42,15 @@ class ControlChannel : private SecureChannel {
  private:
   struct BroadcastHost {
     std::vector<NodeId> bus_nodes;
+    std::vector<FeederId> feeders;  ///< Ascending.
     std::uint64_t last_message_number = 0;
+    std::size_t sent_count = 0;
   };
 
   void set_hosts(const NodeConfig& config);
-  void queue_broadcast(Now now, NodeId destination);
+  void queue_broadcast(Now now, const OutgoingMessage& outgoing);
 
+  std::size_t summary_copy_count_;
   ConfigSubscription host_updates_;
   std::vector<BroadcastHost> hosts_;  ///< By host index. Only a concentrator has any.
   NodeMap<std::uint32_t> host_by_relay_;

@@ -18,6 +18,11 @@ inline constexpr std::uint16_t gateway_port_offset = 6;
 /// commands and wide-area traffic. Both are always active, so a failure needs no detection.
 inline constexpr std::size_t lane_count = 2;
 
+/// To how many of a host's lanes a concentrator sends each summary. With one, they take turns.
+constexpr std::size_t get_summary_copy_count(const SystemOptions& options) {
+  return options.link_kbit_s > 0 ? 1 : lane_count;
+}
+
 /// The bus nodes among a node's peers.
 class BusNodes {
  public:

@@ -4,8 +4,21 @@
 #include <array>
 
 #include "common/protocol/outbox.hpp"
+#include "common/protocol/report_frame.hpp"
 
 namespace zomara {
+namespace {
+
+/// Returns a node with no link if `payload` is malformed or empty.
+NodeId find_first_source(std::string_view payload) {
+  const ReportFrame frame = decode_report_frame(payload).value_or(ReportFrame());
+  if (!frame.reports.empty()) {
+    return to_node(frame.reports.front().feeder);
+  }
+  return frame.messages.empty() ? NodeId{Role::bus} : frame.messages.front().sender;
+}
+
+}  // namespace
 
 SecureChannel::SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
                              const SocketOptions& options,
@@ -98,13 +111,16 @@ bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
 
 bool SecureChannel::impair_inbound(Now now, Impairment impairment, std::string_view datagram) {
   const OpenedEnvelope envelope = peek_envelope(datagram);
+  const bool is_frame = channel_ == Channel::report && envelope.sender.role == Role::bus;
   if (envelope.status != EnvelopeStatus::accepted ||
-      (envelope.sender.role != Role::relay && envelope.sender.role != Role::meter)) {
+      (!is_frame && envelope.sender.role != Role::relay && envelope.sender.role != Role::meter)) {
     return false;
   }
-  const auto substation = links_ != nullptr && impairment.link.is_active()
-                              ? links_->find_substation(envelope.sender)
-                              : std::nullopt;
+  const auto substation =
+      links_ != nullptr && impairment.link.is_active()
+          ? links_->find_substation(is_frame ? find_first_source(envelope.payload)
+                                             : envelope.sender)
+          : std::nullopt;
   if (substation) {
     wire::Message message;
     const TrafficKind kind =

@@ -6,6 +6,7 @@
 #include "common/core/random.hpp"
 #include "common/protocol/bundle.hpp"
 #include "common/protocol/envelope.hpp"
+#include "common/protocol/island_summaries.hpp"
 #include "common/transport/shared_file.hpp"
 
 namespace zomara {
@@ -53,14 +54,6 @@ bool is_lost(GridTime time, const LinkLimits& limits, Random link_random,
   const std::uint64_t draw_index =
       burst > 0s ? (time.time_since_epoch() + phase) / burst : datagram_index;
   return Random(link_random(), draw_index).draw_bernoulli(limits.loss_percent / 100);
-}
-
-std::size_t get_datagram_size(const wire::Message& message, std::size_t relay_count) {
-  const std::size_t envelope_size = envelope_overhead + message.ByteSizeLong();
-  return relay_count == 0 || message.has_incident_summary()
-             ? envelope_size
-             : 1 + sizeof(RecordHeader) + envelope_size +
-                   (relay_count - 1) * SubstationLinks::bundled_copy_size;
 }
 
 }  // namespace
@@ -144,7 +137,8 @@ std::optional<Duration> SubstationLinks::transmit_datagram(GridTime now, const L
 }
 
 void SubstationLinks::transmit_messages(GridTime now, const LinkLimits& limits, NodeId sender,
-                                        const Outbox& outbox, const Receiver& receive_message) {
+                                        const Outbox& outbox, std::size_t summary_copy_count,
+                                        const Receiver& receive_message) {
   const std::optional<SubstationId> source = find_substation(sender);
   for (auto first = outbox.begin(); first != outbox.end();) {
     const std::optional<SubstationId> destination = find_substation(first->destination);
@@ -152,16 +146,31 @@ void SubstationLinks::transmit_messages(GridTime now, const LinkLimits& limits, 
       return !destination || next.message != first->message ||
              find_substation(next.destination) != destination;
     });
-    std::optional<Duration> delay = Duration{};
-    if (source || destination) {
-      delay = transmit_datagram(now, limits, source ? *source : *destination,
-                                source ? LinkDirection::up : LinkDirection::down,
-                                get_traffic_kind(first->message->body_case()),
-                                get_datagram_size(*first->message, source ? 0 : end - first));
+    std::shared_ptr<const wire::Message> message = first->message;
+    const auto transmit = [&](SubstationId substation, LinkDirection direction, std::size_t size) {
+      return transmit_datagram(now, limits, substation, direction,
+                               get_traffic_kind(message->body_case()), size);
+    };
+    std::optional<Duration> delay;
+    if (source) {
+      delay = transmit(*source, LinkDirection::up, envelope_overhead + message->ByteSizeLong());
+    } else if (!destination) {
+      delay = Duration{};
+    } else if (!message->has_incident_summary()) {
+      delay = transmit(*destination, LinkDirection::down,
+                       get_bundle_size(message->ByteSizeLong(), end - first));
+    } else {
+      const auto trimmed = trim_summary(message->incident_summary(), grid_[*destination].feeders);
+      message = trimmed ? trimmed : message;
+      for (std::size_t copy = 0; copy < summary_copy_count; ++copy) {
+        const std::optional<Duration> copy_delay = transmit(
+            *destination, LinkDirection::down, envelope_overhead + message->ByteSizeLong());
+        delay = delay ? delay : copy_delay;
+      }
     }
     for (; first != end; ++first) {
       if (delay) {
-        receive_message(*first, *delay);
+        receive_message({first->destination, message}, *delay);
       }
     }
   }

@@ -21,10 +21,6 @@ class SubstationLinks {
   /// `delay` is the time in the link's queue and on the link.
   using Receiver = std::function<void(const OutgoingMessage& outgoing, Duration delay)>;
 
-  /// What a further envelope with the same payload adds to a bundle: its tag, its destination and
-  /// its sequence number, and the masks for them.
-  static constexpr std::size_t bundled_copy_size = 26;
-
   /// For one process. `grid` must outlive the links.
   SubstationLinks(const Grid& grid, std::uint64_t seed);
 
@@ -42,8 +38,10 @@ class SubstationLinks {
 
   /// Passes on each message of `sender` that no link loses. Consecutive copies of a message for the
   /// relays of one substation are one datagram, as they are for a host with one substation.
+  /// A summary is trimmed for its substation, and takes `summary_copy_count` datagrams.
   void transmit_messages(GridTime now, const LinkLimits& limits, NodeId sender,
-                         const Outbox& outbox, const Receiver& receive_message);
+                         const Outbox& outbox, std::size_t summary_copy_count,
+                         const Receiver& receive_message);
 
   /// Has a row for each kind that a link has carried or dropped while it had limits.
   std::vector<TrafficRow> list_traffic() const;

@@ -39,7 +39,16 @@ class ReportReceiver {
   const ChannelCounters& get_counters() const { return channel_.get_counters(); }
 
  private:
+  void set_hosts(const NodeConfig& config);
+  /// A bus node speaks only for the relays and meters of its own host. Returns true if `frame` had
+  /// no others.
+  bool remove_foreign_sources(NodeId sender, ReportFrame& frame);
+  bool add_payload(NodeId sender, std::string_view payload);
+
+  ConfigSubscription config_updates_;
+  NodeMap<std::uint32_t> hosts_;
   SecureChannel channel_;
+  std::vector<ReportFrame> received_frames_;
   std::vector<std::pair<NodeId, Report>> received_reports_;
   std::mutex buffer_mutex_;
   ReportBuffer buffer_;

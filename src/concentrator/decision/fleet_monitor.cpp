@@ -179,6 +179,10 @@ void FleetMonitor::send_facts(GridTime now, Outbox& outbox) {
   }
 }
 
+bool FleetMonitor::is_peer_heard(GridTime now, std::uint32_t index) const {
+  return now - peers_[index].update_time <= peer_timeout;
+}
+
 /// A substation has two concentrators, so every one is in view while at most one is not heard.
 bool FleetMonitor::has_whole_view(GridTime now) const {
   const auto is_absent = [now](const Peer& peer) { return now - peer.update_time > peer_timeout; };

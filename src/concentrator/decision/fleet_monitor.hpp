@@ -39,6 +39,8 @@ class FleetMonitor {
   /// Whether the frequency of `bus` contradicts the other buses.
   bool is_bus_excluded(BusId bus) const { return islands_.is_bus_excluded(bus); }
 
+  bool is_peer_heard(GridTime now, std::uint32_t index) const;
+
   std::size_t get_island_count() const { return islands_.get_monitors().size(); }
   std::size_t find_island(BusId bus) const { return islands_.find_island(bus); }
 

@@ -7,8 +7,8 @@
 namespace zomara {
 namespace {
 
-/// The relays of one substation share a host, so their reports arrive this close together.
-constexpr std::size_t entry_count = 4;
+/// A frame on the slowest link has fewer samples than this.
+constexpr std::size_t entry_count = 16;
 
 /// Above this a phasor's angle is still measured.
 constexpr double min_angle_voltage_pu = 0.1;

@@ -4,7 +4,9 @@
 
 #include "common/protocol/arena_message.hpp"
 #include "common/protocol/meter_reading.hpp"
+#include "common/protocol/routing.hpp"
 #include "concentrator/decision/fleet_monitor.hpp"
+#include "concentrator/reports/downlink_scheduler.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
 #include "concentrator/reports/meter_statistics.hpp"
 #include "concentrator/reports/model_cache.hpp"
@@ -26,12 +28,16 @@ class Concentrator::Implementation {
   Implementation(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
                  std::uint32_t index, CacheFiles cache_files)
       : grid_(grid),
+        index_(index),
+        concentrator_count_(server_counts.concentrator_count),
+        has_link_limit_(options.link_kbit_s > 0),
         has_backup_trip_(options.has_backup_trip()),
         coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
         monitor_(grid, options, index, server_counts.concentrator_count),
         cache_(options, std::move(cache_files)),
         tables_(grid.feeders.size()),
+        downlinks_(grid, options.link_kbit_s),
         models_(cached_models_per_bus * grid.buses.size()),
         log_(grid, coordinators_),
         sensors_(grid.feeders.size()),
@@ -43,21 +49,21 @@ class Concentrator::Implementation {
   void handle_reports(Now now, const ReportBatch& batch) {
     superseded_report_count_ += batch.superseded_count;
     rejected_report_count_ += batch.rejected_count;
+    for (const Report& report : batch.earlier_reports) {
+      add_report(now, report);
+    }
     for (const Report& report : batch.reports) {
-      if (ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
-        feeder->is_bus_excluded = monitor_.is_bus_excluded(grid_[report.feeder].bus);
-        monitor_.handle_report(now.grid, report, feeder->has_sensor_alarm);
-        trace_.add_report(*feeder);
-        cache_.add_report(now.grid, report);
-        ++accepted_report_count_;
-      } else {
-        ++superseded_report_count_;
-      }
+      ++(add_report(now, report) ? accepted_report_count_ : superseded_report_count_);
+    }
+    Outbox no_replies;
+    for (const auto& [sender, message] : batch.messages) {
+      handle_message(now, sender, *message, no_replies);
     }
   }
 
   /// The most urgent messages enter the outbox first.
   void handle_timer(Now now, Outbox& outbox) {
+    const std::size_t first_index = outbox.size();
     if (const auto contents = cache_.take_restored_contents(now.grid)) {
       for (const auto& slice : contents->slices) {
         monitor_.handle_slice(now.grid, slice);
@@ -79,9 +85,11 @@ class Concentrator::Implementation {
     if (counter_timer_.poll_expiry(now.grid)) {
       send_counters(outbox);
     }
+    schedule_downlinks(now.grid, first_index, outbox);
   }
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
+    const std::size_t first_index = outbox.size();
     bool is_valid = false;
     if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
       is_valid = handle_relay_message(now, FeederId{sender.index}, message, outbox);
@@ -94,6 +102,7 @@ class Concentrator::Implementation {
     } else if (message.has_meter_reading()) {
       is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }
+    downlinks_.hold_messages(now.grid, first_index, outbox);
     rejected_message_count_ += is_valid ? 0 : 1;
   }
 
@@ -102,6 +111,43 @@ class Concentrator::Implementation {
   CacheFiles take_cache_files(Now now) { return cache_.take_changed_files(now.grid); }
 
  private:
+  /// Returns false unless `report` is the newest of a relay of this shard.
+  bool add_report(Now now, const Report& report) {
+    ServedFeeder* feeder = shard_.add_report(now.grid, report);
+    if (feeder != nullptr) {
+      feeder->is_bus_excluded = monitor_.is_bus_excluded(grid_[report.feeder].bus);
+      monitor_.handle_report(now.grid, report, feeder->has_sensor_alarm);
+      trace_.add_report(*feeder);
+      cache_.add_report(now.grid, report);
+    }
+    return feeder != nullptr;
+  }
+
+  bool is_sole_sender(GridTime now, SubstationId substation) const {
+    const ConcentratorPair pair = get_concentrators(grid_[substation], concentrator_count_);
+    return !monitor_.is_peer_heard(now, pair[pair[0].index == index_ ? 1 : 0].index);
+  }
+
+  /// On a limited link, a substation's second concentrator only repeats a table that is missing.
+  bool is_table_standby(GridTime now, std::uint32_t feeder) {
+    if (!has_link_limit_ || shard_.find_feeder(feeder) == nullptr) {
+      return false;
+    }
+    const SubstationId substation = grid_.feeders[feeder].substation;
+    return get_concentrators(grid_[substation], concentrator_count_)[1].index == index_ &&
+           !is_sole_sender(now, substation);
+  }
+
+  void schedule_downlinks(GridTime now, std::size_t first_index, Outbox& outbox) {
+    if (has_link_limit_) {
+      for (const SubstationId substation : shard_.get_substations()) {
+        downlinks_.set_sole_sender(substation, is_sole_sender(now, substation));
+      }
+      downlinks_.hold_messages(now, first_index, outbox);
+      downlinks_.release_messages(now, outbox);
+    }
+  }
+
   void set_model(const std::string& content) {
     if (const auto model = parse_response_model(content)) {
       monitor_.set_model(model->grid);
@@ -186,9 +232,11 @@ class Concentrator::Implementation {
     }
     ++slice_count_;
     cache_.add_slice(*slice, message.table_slice().slice());
-    tables_.queue_slice(message, *slice, shard_);
+    const bool is_standby = is_table_standby(now.grid, slice->rows(0).feeder());
+    tables_.queue_slice(message, *slice, shard_,
+                        is_standby ? std::optional(now.grid) : std::nullopt);
     if (const std::uint32_t feeder = slice->rows(0).feeder();
-        has_backup_trip_ && shard_.find_feeder(feeder) != nullptr) {
+        has_backup_trip_ && !is_standby && shard_.find_feeder(feeder) != nullptr) {
       tables_.queue_backup_copies(now.grid, message, *slice,
                                   shard_.get_feeders(grid_.feeders[feeder].substation));
     }
@@ -229,12 +277,16 @@ class Concentrator::Implementation {
   }
 
   const Grid& grid_;
+  std::uint32_t index_;
+  std::uint32_t concentrator_count_;
+  bool has_link_limit_;
   bool has_backup_trip_;
   std::vector<NodeId> coordinators_;
   Shard shard_;
   FleetMonitor monitor_;
   RestartCache cache_;
   TableDistributor tables_;
+  DownlinkScheduler downlinks_;
   ShardModelCache models_;
   LogForwarder log_;
   SensorComparison sensors_;

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "common/core/grid.hpp"
+
 namespace zomara {
 
 void ReportBuffer::absorb_report(NodeId sender, const Report& report) {
@@ -19,7 +21,7 @@ void ReportBuffer::absorb_report(NodeId sender, const Report& report) {
     return;
   }
   ++batch_.superseded_count;
-  constexpr std::size_t max_earlier_reports_per_relay = 3;
+  constexpr std::size_t max_earlier_reports_per_relay = 7;
   if (report.sample_time != reports[slot].sample_time &&
       batch_.earlier_reports.size() < max_earlier_reports_per_relay * reports.size()) {
     batch_.earlier_reports.push_back(
@@ -27,6 +29,19 @@ void ReportBuffer::absorb_report(NodeId sender, const Report& report) {
   }
   if (report.sample_time > reports[slot].sample_time) {
     reports[slot] = report;
+  }
+}
+
+void ReportBuffer::absorb_frame(ReportFrame frame) {
+  for (const Report& report : frame.reports) {
+    absorb_report(to_node(report.feeder), report);
+  }
+  // Each feeder has a status in 15 samples, and a meter 15 readings.
+  const std::size_t max_message_count = slots_.size() + 15 * max_unit_count;
+  for (SampledMessage& message : frame.messages) {
+    if (batch_.messages.size() < max_message_count) {
+      batch_.messages.push_back(std::move(message));
+    }
   }
 }
 

@@ -7,6 +7,9 @@ namespace {
 
 constexpr int max_resend_count = 5;
 
+/// The other concentrator's fan-out, and the time for which a slow link may hold a table.
+constexpr Duration standby_delay = 3 * TableDistributor::fan_out_time;
+
 /// A table's oldest input is up to 2 s old when the next one is planned.
 constexpr Duration max_current_table_age = 3s;
 
@@ -18,7 +21,7 @@ constexpr std::size_t min_resend_budget = 4;
 }  // namespace
 
 void TableDistributor::queue_slice(const wire::Message& message, const wire::TableSlice& slice,
-                                   Shard& shard) {
+                                   Shard& shard, std::optional<GridTime> standby_time) {
   const TableVersion version{slice.header().version()};
   const std::int64_t planned_ns = slice.header().planned_ns();
   std::shared_ptr<const wire::Message> copy;
@@ -33,14 +36,17 @@ void TableDistributor::queue_slice(const wire::Message& message, const wire::Tab
     if (!copy) {
       copy = std::make_shared<wire::Message>(message);
     }
-    if (!delivery.is_queued) {
+    const bool is_queued = delivery.is_queued || !standby_time;
+    if (is_queued && !delivery.is_queued) {
       queue_.push_back(FeederId{row.feeder()});
     }
     delivery = {.message = copy,
                 .version = version,
                 .planned_ns = planned_ns,
                 .boot_id = BootId{row.echo_boot_id()},
-                .is_queued = true};
+                .sent_time = standby_time.value_or(GridTime()) + standby_delay,
+                .remaining_resend_count = is_queued ? 0 : max_resend_count,
+                .is_queued = is_queued};
   }
 }
 

@@ -23,8 +23,10 @@ class TableDistributor {
 
   explicit TableDistributor(std::size_t feeder_count) : deliveries_(feeder_count) {}
 
-  /// `slice` is the parsed content of `message`.
-  void queue_slice(const wire::Message& message, const wire::TableSlice& slice, Shard& shard);
+  /// `slice` is the parsed content of `message`. With `standby_time`, another concentrator received
+  /// it then, and this one sends it only to a relay that still lacks it after that one's turn.
+  void queue_slice(const wire::Message& message, const wire::TableSlice& slice, Shard& shard,
+                   std::optional<GridTime> standby_time = std::nullopt);
 
   /// If `slice` has only a part of the rows of `substation`, two running relays of the other rows
   /// get it too. They pass it on over the station bus, even if all its own relays have failed.

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/bus/envelope_queue.hpp"
 #include "common/bus/unit_bus.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/transport/control_channel.hpp"
@@ -22,8 +23,11 @@ class MeterDaemon {
       : clock_(clock),
         unit_(to_id<UnitId>(config.self.id.index)),
         bus_(config.runtime_directory),
+        queues_(map_relay_queues(config.runtime_directory, config.self.id)),
         channel_(config, clock.get_now().grid),
         meter_(config.max_terminal_mva, config.server_counts.concentrator_count) {
+    queues_->set_uplink(config.substation_feeders.empty() ? to_uplink(unit_) : to_uplink(config.substation_feeders.front()));
+    channel_.set_bypass(std::bind_front(&MeterDaemon::push_envelope, this));
     if (config.accepts_commands) {
       command_thread_ = std::jthread(std::bind_front(&MeterDaemon::forward_commands, this));
     }
@@ -44,12 +48,25 @@ class MeterDaemon {
         outbox.clear();
         meter_.handle_sample(time, bus_.read_sample(unit_, time), outbox);
       }
+      sample_time_ = newest_time;
       channel_.send_messages(clock_.get_now(), outbox);
       read_time = newest_time;
     }
   }
 
  private:
+  /// A frame sender needs one copy of a reading, and selects the concentrators.
+  bool push_envelope(const RoutedEnvelope& envelope) {
+    if (!queues_->has_frame_sender) {
+      return false;
+    }
+    if (envelope.destination.index == 0 &&
+        queues_->get_outbound_queue(Channel::report).push_envelope(envelope)) {
+      queues_->set_progress({sample_time_, clock_.get_now().grid});
+    }
+    return true;
+  }
+
   void forward_commands(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       wait_until_readable({channel_.get_descriptor()},
@@ -73,6 +90,8 @@ class MeterDaemon {
   const HostClock& clock_;
   UnitId unit_;
   UnitBus bus_;
+  std::shared_ptr<RelayQueues> queues_;
+  GridTime sample_time_;  ///< Of the reading that is being sent.
   std::mutex mutex_;  ///< For the next two.
   ControlChannel channel_;
   Meter meter_;

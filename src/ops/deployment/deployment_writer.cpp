@@ -209,8 +209,13 @@ class DeploymentWriter {
     config.options = {};  // It uses none, so a change of them need not restart it.
     config.max_terminal_mva = get_max_terminal_mva((*deployment_.grid)[unit]);
     config.accepts_commands = (*deployment_.grid)[unit].control != UnitControl::none;
+    const Grid& grid = *deployment_.grid;
+    const std::vector<FeederId> link_relays = list_link_relays(grid, unit);
+    if (!link_relays.empty()) {
+      config.substation_feeders = {grid[grid[link_relays.front()].substation].feeders.front()};
+    }
     if (config.has_fault_injection) {
-      for (const FeederId feeder : list_link_relays(*deployment_.grid, unit)) {
+      for (const FeederId feeder : link_relays) {
         config.link_relays.push_back(to_node(feeder));
       }
     }

@@ -95,7 +95,7 @@ class RelayDaemon {
         disk_(config.data_directory, InputWaiter::interrupt_wait),
         settings_copy_(config.runtime_directory, FeederId{config.self.id.index}),
         relay_(make_relay_config(config), make_relay_services(config, make_baseline),
-               generate_boot_id(),
+               to_relay_boot_id(to_index(generate_boot_id())),
                settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout))) {
     if (config.options.has_backup_trip()) {
       station_bus_.emplace(

@@ -26,7 +26,7 @@ struct Environment {
   Random launch_random{scenario.seed, launch_stream};
   RandomStreams streams{scenario.seed};
   Plant plant{*scenario.grid, scenario.plant, start_time};
-  VirtualNetwork network{scheduler, streams, *scenario.grid, scenario.seed};
+  VirtualNetwork network{scheduler, streams, scenario};
   VirtualStore store{scheduler, streams.get_stream({StreamKind::store}),
                      scenario.server_counts.store_count};
   TripVoter trip_voter;

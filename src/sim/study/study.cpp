@@ -9,6 +9,7 @@
 #include "common/protocol/telemetry_parts.hpp"
 #include "sim/scenario/scenario_executor.hpp"
 #include "sim/study/virtual_bus.hpp"
+#include "sim/study/virtual_concentrator.hpp"
 #include "sim/study/virtual_coordinator.hpp"
 #include "sim/study/virtual_meters.hpp"
 #include "sim/study/virtual_relay.hpp"
@@ -40,7 +41,7 @@ class Study {
     std::ranges::generate(relay_services_, make_study_relay_services);
     for (std::size_t index = 0; index < scenario.grid->feeders.size(); ++index) {
       const RelayServices& services = relay_services_[to_index(scenario.grid->feeders[index].bus)];
-      relays_.emplace_back(environment_, make_relay_config(index), services, concentrators_)
+      relays_.emplace_back(environment_, make_relay_config(index), services, gateways_)
           .apply_action(start);
     }
   }
@@ -188,13 +189,15 @@ class Study {
   // Tasks hold pointers to the nodes, and a deque never moves them.
   std::deque<VirtualCoordinator> coordinators_;
   std::deque<VirtualConcentrator> concentrators_;
+  VirtualGateways gateways_{
+      environment_, [this](NodeId concentrator, Duration delay, ReportFrame frame) {
+        concentrators_[concentrator.index].send_frame(delay, std::move(frame));
+      }};
   std::deque<VirtualRelay> relays_;
   VirtualBus bus_{environment_, relays_};
   VirtualMeters meters_{environment_,
                         [this](FeederId relay) { return relays_[to_index(relay)].get_condition(); },
-                        [this](NodeId sender, const OutgoingMessage& outgoing) {
-                          get_node(outgoing.destination).receive_message(sender, outgoing.message);
-                        }};
+                        gateways_};
   bool is_finished_ = false;
 };
 

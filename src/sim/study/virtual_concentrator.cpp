@@ -1,7 +1,6 @@
 #include "sim/study/virtual_concentrator.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 namespace zomara {
 namespace {
@@ -13,8 +12,8 @@ constexpr Duration max_report_queue_delay = 40ms;
 
 VirtualConcentrator::VirtualConcentrator(Environment& environment, std::uint32_t index)
     : VirtualNode(environment, {Role::concentrator, index}),
-      reports_in_flight_(environment.scheduler,
-                         [this](std::vector<Report>& reports) { enqueue_reports(reports); }) {}
+      frames_in_flight_(environment.scheduler,
+                        [this](std::vector<ReportFrame>& frames) { enqueue_frames(frames); }) {}
 
 void VirtualConcentrator::restore_disk(RestartDisk disk) {
   if (disk != RestartDisk::keep) {
@@ -45,13 +44,18 @@ void VirtualConcentrator::process_message(NodeId sender, const wire::Message& me
   send_messages(outbox_);
 }
 
-void VirtualConcentrator::enqueue_reports(std::vector<Report>& reports) {
+void VirtualConcentrator::enqueue_frames(std::vector<ReportFrame>& frames) {
   if (!is_started() || get_condition().is_inbound_lost) {
     return;
   }
   const Scenario& scenario = environment_.scenario;
-  const double service_s =
-      reports.size() * environment_.storm_factor / scenario.report_capacity_per_s;
+  std::size_t report_count = 0;
+  for (const ReportFrame& frame : frames) {
+    report_count += std::max<std::size_t>(frame.reports.size(), 1);
+  }
+  // Frames have no repeats, but the naive design has no frames.
+  const double copy_count = scenario.options.naive_shared_queue ? environment_.storm_factor : 1;
+  const double service_s = report_count * copy_count / scenario.report_capacity_per_s;
   double accepted_s = service_s;
   if (!scenario.options.naive_shared_queue) {
     accepted_s = std::min(service_s, to_seconds(max_report_queue_delay) - queued_service_s_);
@@ -60,18 +64,19 @@ void VirtualConcentrator::enqueue_reports(std::vector<Report>& reports) {
     return;
   }
   if (accepted_s < service_s) {
-    const double loss_probability = std::pow(1 - accepted_s / service_s, environment_.storm_factor);
+    const double loss_probability = 1 - accepted_s / service_s;
     Random& random = get_random(StreamKind::report_queue);
-    std::erase_if(
-        reports, [&](const Report& /*report*/) { return random.draw_bernoulli(loss_probability); });
+    std::erase_if(frames, [&](const ReportFrame& /*frame*/) {
+      return random.draw_bernoulli(loss_probability);
+    });
   }
   const Duration delay = get_queue_delay() + from_seconds(accepted_s);
   queue_empty_time_ = get_now().grid + delay;
   queued_service_s_ += accepted_s;
-  run_after(delay, [this, reports, accepted_s] {
+  run_after(delay, [this, frames = std::move(frames), accepted_s]() mutable {
     queued_service_s_ -= accepted_s;
-    for (const Report& report : reports) {
-      buffer_.absorb_report(to_node(report.feeder), report);
+    for (ReportFrame& frame : frames) {
+      buffer_.absorb_frame(std::move(frame));
     }
   });
 }

@@ -12,13 +12,8 @@ class VirtualConcentrator : public VirtualNode {
  public:
   VirtualConcentrator(Environment& environment, std::uint32_t index);
 
-  /// The report stands for `Environment::storm_factor` identical datagrams.
-  void send_report(const Report& report) {
-    environment_.network.send_envelope(to_node(report.feeder), get_id(), 0, TrafficKind::report,
-                                       encoded_report_size, [&](Duration injected_delay) {
-                                         reports_in_flight_.push_item(
-                                             network_latency.maximum + injected_delay, report);
-                                       });
+  void send_frame(Duration delay, ReportFrame frame) {
+    frames_in_flight_.push_item(network_latency.maximum + delay, std::move(frame));
   }
 
   void snapshot_disk() override { disk_snapshot_ = disk_; }
@@ -28,14 +23,14 @@ class VirtualConcentrator : public VirtualNode {
   void start_process() override;
   void handle_message(NodeId sender, const wire::Message& message) override;
   void process_message(NodeId sender, const wire::Message& message);
-  void enqueue_reports(std::vector<Report>& reports);
+  void enqueue_frames(std::vector<ReportFrame>& frames);
   void handle_timer();
   Duration get_queue_delay() const;
 
   std::optional<Concentrator> concentrator_;
   CacheFiles disk_;
   CacheFiles disk_snapshot_;
-  DelayQueue<Report> reports_in_flight_;
+  DelayQueue<ReportFrame> frames_in_flight_;
   GridTime queue_empty_time_;
   double queued_service_s_ = 0;
   ReportBuffer buffer_{0};

@@ -11,16 +11,11 @@ constexpr std::uint64_t meter_stream = 0x3e7e;
 }  // namespace
 
 VirtualMeters::VirtualMeters(Environment& environment, ConditionReader get_condition,
-                             Receiver receive_message)
+                             VirtualGateways& gateways)
     : environment_(environment),
       get_condition_(std::move(get_condition)),
       random_(environment.scenario.seed, meter_stream),
-      datagrams_(environment.scheduler,
-                 [receive = std::move(receive_message)](std::vector<Datagram>& batch) {
-                   for (const auto& [sender, outgoing] : batch) {
-                     receive(sender, outgoing);
-                   }
-                 }) {
+      gateways_(gateways) {
   const Scenario& scenario = environment.scenario;
   const Grid& grid = *scenario.grid;
   for (std::size_t index = 0; scenario.options.unit_meters && index < grid.units.size(); ++index) {
@@ -77,15 +72,8 @@ void VirtualMeters::receive_command(NodeId sender, const wire::UnitCommand& comm
 void VirtualMeters::deliver_samples(GridTime time, const std::vector<UnitSample>& samples) {
   for (std::uint32_t index = 0; index < meters_.size(); ++index) {
     meters_[index].handle_sample(time, samples[index], outbox_);
-    if (is_link_up(index, &NodeCondition::is_outbound_lost)) {
-      const Duration latency = network_latency.draw_latency(random_);
-      for (const OutgoingMessage& outgoing : outbox_) {
-        environment_.network.send_envelope(
-            {Role::meter, index}, outgoing.destination, outgoing.message->body_case(),
-            TrafficKind::meter, outgoing.message->ByteSizeLong(), [&](Duration injected_delay) {
-              datagrams_.push_item(latency + injected_delay, {{Role::meter, index}, outgoing});
-            });
-      }
+    if (!outbox_.empty() && is_link_up(index, &NodeCondition::is_outbound_lost)) {
+      gateways_.add_meter_reading(UnitId{index}, outbox_.front().message);
     }
     outbox_.clear();
   }

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "common/transport/routes.hpp"
 #include "sim/study/virtual_node.hpp"
 
 namespace zomara {
@@ -19,11 +20,12 @@ void check_message_size(NodeId sender, const wire::Message& message) {
 
 }  // namespace
 
-VirtualNetwork::VirtualNetwork(Scheduler& scheduler, RandomStreams& streams, const Grid& grid,
-                               std::uint64_t seed)
+VirtualNetwork::VirtualNetwork(Scheduler& scheduler, RandomStreams& streams,
+                               const Scenario& scenario)
     : scheduler_(scheduler),
       streams_(streams),
-      links_(grid, seed),
+      links_(*scenario.grid, scenario.seed),
+      summary_copy_count_(get_summary_copy_count(scenario.options)),
       datagrams_(scheduler, [](std::vector<Datagram>& batch) {
         for (const Datagram& datagram : batch) {
           datagram.receiver->receive_message(datagram.sender, datagram.message);
@@ -35,12 +37,12 @@ void VirtualNetwork::attach_node(VirtualNode& node) {
 }
 
 void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
-  const wire::Message* previous_message = nullptr;
+  std::shared_ptr<const wire::Message> previous_message;
   Duration latency{};
   const auto send_message = [&](const OutgoingMessage& outgoing, Duration link_delay) {
     const int message_type = outgoing.message->body_case();
-    if (outgoing.message.get() != previous_message) {
-      previous_message = outgoing.message.get();
+    if (outgoing.message != previous_message) {
+      previous_message = outgoing.message;
       check_message_size(sender, *outgoing.message);
       latency = network_latency.draw_latency(
           streams_.get_stream({StreamKind::message_latency, sender, {}, message_type}));
@@ -65,7 +67,8 @@ void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
     }
   };
   if (conditions_.link.is_active()) {
-    links_.transmit_messages(scheduler_.get_time(), conditions_.link, sender, outbox, send_message);
+    links_.transmit_messages(scheduler_.get_time(), conditions_.link, sender, outbox,
+                             summary_copy_count_, send_message);
   } else {
     for (const OutgoingMessage& outgoing : outbox) {
       send_message(outgoing, {});

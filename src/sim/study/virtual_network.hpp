@@ -19,8 +19,7 @@ class VirtualNode;
 /// The wide-area network. It passes parsed messages, with no serialization or authentication.
 class VirtualNetwork {
  public:
-  VirtualNetwork(Scheduler& scheduler, RandomStreams& streams, const Grid& grid,
-                 std::uint64_t seed);
+  VirtualNetwork(Scheduler& scheduler, RandomStreams& streams, const Scenario& scenario);
 
   /// Nodes of one role attach in index order.
   void attach_node(VirtualNode& node);
@@ -88,6 +87,7 @@ class VirtualNetwork {
   Scheduler& scheduler_;
   RandomStreams& streams_;
   SubstationLinks links_;
+  std::size_t summary_copy_count_;
   SetNetworkConditions conditions_;
   std::array<std::vector<VirtualNode*>, 3> nodes_;  ///< By role, then index.
   CommandReceiver receive_command_;

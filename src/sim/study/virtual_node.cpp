@@ -11,6 +11,7 @@ constexpr std::size_t relay_socket_capacity = 256;
 constexpr std::size_t server_socket_capacity = 4096;
 
 constexpr LatencyRange host_uptime{1min, 1000h};
+constexpr std::uint64_t host_clock_stream = 0x4057;
 
 }  // namespace
 
@@ -32,6 +33,10 @@ void VirtualNode::apply_action(const ControlNode& action) {
       is_started_ = true;
       monotonic_epoch_ = environment_.scheduler.get_time() -
                          host_uptime.draw_latency(get_random(StreamKind::process));
+      if (const auto host = find_shared_host(); host && generation_ == 0) {
+        Random host_random(environment_.scenario.seed + *host, host_clock_stream);
+        monotonic_epoch_ = Environment::start_time - host_uptime.draw_latency(host_random);
+      }
       start_process();
     });
   } else if (action.operation == NodeOperation::resume) {

@@ -27,6 +27,8 @@ class VirtualNode {
 
  protected:
   virtual void restore_disk(RestartDisk /*disk*/) {}
+  /// Nodes with the same host share its monotonic clock, until a restart stands for a reboot.
+  virtual std::optional<std::uint32_t> find_shared_host() const { return std::nullopt; }
   virtual void start_process() = 0;
   virtual void handle_message(NodeId sender, const wire::Message& message) = 0;
 

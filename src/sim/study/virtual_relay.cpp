@@ -6,10 +6,9 @@
 namespace zomara {
 
 VirtualRelay::VirtualRelay(Environment& environment, RelayConfig config,
-                           const RelayServices& services,
-                           std::deque<VirtualConcentrator>& concentrators)
+                           const RelayServices& services, VirtualGateways& gateways)
     : VirtualNode(environment, to_node(config.feeder)),
-      concentrators_(concentrators),
+      gateways_(gateways),
       config_(std::move(config)),
       services_(services) {}
 
@@ -19,9 +18,13 @@ void VirtualRelay::restore_disk(RestartDisk disk) {
   }
 }
 
+std::optional<std::uint32_t> VirtualRelay::find_shared_host() const {
+  return to_index(config_.substation_feeders.front());
+}
+
 void VirtualRelay::start_process() {
   has_stale_sample_ = false;
-  relay_.emplace(config_, services_, BootId{get_random(StreamKind::process)()}, disk_);
+  relay_.emplace(config_, services_, to_relay_boot_id(get_random(StreamKind::process)()), disk_);
   if (config_.options.has_backup_trip()) {
     const Feeder& feeder = (*environment_.scenario.grid)[config_.feeder];
     auto& layout = environment_.station_buses[feeder.substation];
@@ -73,7 +76,8 @@ void VirtualRelay::receive_station_messages() {
 }
 
 void VirtualRelay::perform_output() {
-  if (!output_.messages.empty()) {
+  if (!output_.messages.empty() && !get_condition().is_outbound_lost) {
+    gateways_.filter_messages(config_.feeder, output_.messages);
     send_messages(output_.messages);
   }
   if (output_.command) {
@@ -99,7 +103,7 @@ void VirtualRelay::perform_output() {
               });
   }
   if (output_.report && !get_condition().is_outbound_lost) {
-    concentrators_[output_.report->destination.index].send_report(output_.report->report);
+    gateways_.add_report(output_.report->destination, output_.report->report);
   }
   if (output_.write) {
     run_after(disk_sync_latency.draw_latency(get_random(StreamKind::disk)),

@@ -1,32 +1,33 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "relay/node/relay.hpp"
-#include "sim/study/virtual_concentrator.hpp"
+#include "sim/study/virtual_gateways.hpp"
+#include "sim/study/virtual_node.hpp"
 
 namespace zomara {
 
 /// Drives a `Relay`. A write reaches the disk when its sync ends, so a crash drops unsynced ones.
 class VirtualRelay : public VirtualNode {
  public:
-  /// `services` and `concentrators` must outlive the relay.
+  /// `services` and `gateways` must outlive the relay.
   VirtualRelay(Environment& environment, RelayConfig config, const RelayServices& services,
-               std::deque<VirtualConcentrator>& concentrators);
+               VirtualGateways& gateways);
 
   void receive_sample(const Sample& sample);
   void snapshot_disk() override { disk_snapshot_ = disk_; }
 
  private:
   void restore_disk(RestartDisk disk) override;
+  std::optional<std::uint32_t> find_shared_host() const override;
   void start_process() override;
   void handle_message(NodeId sender, const wire::Message& message) override;
   void queue_stale_sample(const Sample& sample);
   void receive_station_messages();
   void perform_output();
 
-  std::deque<VirtualConcentrator>& concentrators_;
+  VirtualGateways& gateways_;
   std::optional<Relay> relay_;
   std::unique_ptr<StationBus> station_bus_;
   RelayOutput output_;

@@ -7,6 +7,7 @@ namespace zomara {
 namespace {
 
 void add_links(ScenarioDraft& draft, double kbit_s) {
+  draft.scenario.options.link_kbit_s = kbit_s;
   ScenarioEvent& network = draft.add_event(EventType::network, 0);
   network.delay_ms = 20;
   network.link = {.kbit_s = kbit_s, .loss_percent = 1, .burst_ms = draft.draw_choice({0.0, 30.0})};

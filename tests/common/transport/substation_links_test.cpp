@@ -73,7 +73,7 @@ TEST_F(SubstationLinksTest, CopiesForOneSubstationTakeTheBytesOfARealBundle) {
     ASSERT_TRUE(bundle.add_envelope({peer.id, envelope}));
   }
   std::vector<Duration> delays;
-  links.transmit_messages(now.grid, {.kbit_s = 256}, concentrator_id, outbox,
+  links.transmit_messages(now.grid, {.kbit_s = 256}, concentrator_id, outbox, 1,
                           [&](const OutgoingMessage&, Duration delay) { delays.push_back(delay); });
   const TrafficRow row = links.list_traffic().at(0);
   EXPECT_EQ(row.kind, TrafficKind::table);

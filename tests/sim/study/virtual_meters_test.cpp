@@ -11,12 +11,9 @@ class VirtualMetersTest : public testing::Test {
  protected:
   /// Returns the number of readings of the first unit that arrive for 10 further samples.
   int count_readings() {
-    int reading_count = 0;
+    reading_count = 0;
     VirtualMeters meters(
-        environment, [&](FeederId relay) { return conditions[relay]; },
-        [&](NodeId sender, const OutgoingMessage& /*outgoing*/) {
-          reading_count += sender.index == 0 ? 1 : 0;
-        });
+        environment, [&](FeederId relay) { return conditions[relay]; }, gateways);
     for (int index = 0; index < 10; ++index) {
       environment.plant.advance_sample();
       meters.publish_samples();
@@ -35,6 +32,11 @@ class VirtualMetersTest : public testing::Test {
   Scenario scenario = parse_scenario("duration_s = 1", "scenario.toml");
   ModelSetCache models;
   Environment environment{scenario, models};
+  int reading_count = 0;
+  VirtualGateways gateways{environment, [this](NodeId, Duration, const ReportFrame& frame) {
+                             reading_count += std::ranges::count(frame.messages, to_node(UnitId{0}),
+                                                                 &SampledMessage::sender);
+                           }};
   std::map<FeederId, NodeCondition> conditions;
 };
 
@@ -48,13 +50,13 @@ TEST_F(VirtualMetersTest, LinkIsLostOnlyWithEveryRelayOfItsSubstation) {
     }
     EXPECT_EQ(count_readings(), 0);
     conditions[relays.back()] = {.is_inbound_lost = true};
-    EXPECT_EQ(count_readings(), 3 * 10);
+    EXPECT_EQ(count_readings(), 2 * 10);
   }
 }
 
 TEST_F(VirtualMetersTest, NetworkConditionsAndOptionApply) {
   environment.network.set_conditions({.duplicate_percent = 100});
-  EXPECT_EQ(count_readings(), 2 * 3 * 10);
+  EXPECT_EQ(count_readings(), 2 * 2 * 10);
   scenario.options.unit_meters = false;
   EXPECT_EQ(count_readings(), 0);
 }

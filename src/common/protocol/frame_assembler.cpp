@@ -1,0 +1,83 @@
+#include "common/protocol/frame_assembler.hpp"
+
+#include <algorithm>
+
+namespace zomara {
+namespace {
+
+bool has_same_breakers(const wire::RelayStatus& left, const wire::RelayStatus& right) {
+  return left.synced_mask() == right.synced_mask() && left.open_mask() == right.open_mask() &&
+         std::ranges::equal(left.operation_counts(), right.operation_counts());
+}
+
+template <typename Item>
+std::vector<Item> take_second_half(std::vector<Item>& items, std::size_t kept_count) {
+  std::vector<Item> half(items.begin() + kept_count, items.end());
+  items.resize(kept_count);
+  return half;
+}
+
+void send_frame(NodeId concentrator, ReportFrame& frame,
+                const FrameAssembler::Sender& send_payload) {
+  if (const std::optional<std::string> payload = encode_report_frame(frame)) {
+    send_payload(concentrator, *payload);
+  } else if (frame.reports.size() + frame.messages.size() > 1) {
+    ReportFrame rest{take_second_half(frame.reports, (frame.reports.size() + 1) / 2),
+                     take_second_half(frame.messages, frame.messages.size() / 2)};
+    send_frame(concentrator, frame, send_payload);
+    send_frame(concentrator, rest, send_payload);
+  }
+}
+
+}  // namespace
+
+ReportFrame& FrameAssembler::get_frame(NodeId concentrator) {
+  auto entry = std::ranges::find_if(
+      frames_, [&](const auto& candidate) { return candidate.first >= concentrator; });
+  if (entry == frames_.end() || entry->first != concentrator) {
+    entry = frames_.emplace(entry, concentrator, ReportFrame());
+  }
+  return entry->second;
+}
+
+void FrameAssembler::add_report(NodeId concentrator, const Report& report) {
+  std::vector<Report>& reports = get_frame(concentrator).reports;
+  const auto get_key = [](const Report& item) { return std::pair(item.feeder, item.sample_time); };
+  const auto next = std::ranges::lower_bound(reports, get_key(report), {}, get_key);
+  if (next == reports.end() || get_key(*next) != get_key(report)) {
+    reports.insert(next, report);
+  }
+}
+
+void FrameAssembler::add_message(NodeId concentrator, SampledMessage message) {
+  std::vector<SampledMessage>& messages = get_frame(concentrator).messages;
+  const wire::RelayStatus& status = message.message->relay_status();
+  for (SampledMessage& other : messages) {
+    if (message.message->has_relay_status() && other.message->has_relay_status() &&
+        has_same_breakers(status, other.message->relay_status())) {
+      other = status.read_ns() > other.message->relay_status().read_ns() ? message : other;
+      return;
+    }
+  }
+  messages.push_back(std::move(message));
+}
+
+void FrameAssembler::add_meter_reading(UplinkId uplink, std::uint32_t concentrator_count,
+                                       const SampledMessage& message) {
+  for (const NodeId concentrator :
+       get_concentrators(FeederId{to_index(uplink)}, concentrator_count)) {
+    add_message(concentrator, message);
+  }
+}
+
+void FrameAssembler::send_frames(const Sender& send_payload) {
+  for (auto& [concentrator, frame] : frames_) {
+    if (!frame.reports.empty() || !frame.messages.empty()) {
+      send_frame(concentrator, frame, send_payload);
+      frame.reports.clear();
+      frame.messages.clear();
+    }
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/time.hpp"
+#include "common/protocol/outbox.hpp"
+
+namespace zomara {
+
+/// Keeps what a concentrator sends to each substation within its share of that substation's link.
+/// The link then has no queue, so a round waits only for the datagram in transmission.
+///
+/// A new round leaves at once. Other summaries are dropped if they come too often, since each
+/// replaces the last. All else waits until no round is live, and leaves by priority: switch orders,
+/// acknowledgements, tables, and then models.
+class DownlinkScheduler {
+ public:
+  /// A `link_kbit_s` of 0 passes every message at once. `grid` must outlive the scheduler.
+  DownlinkScheduler(const Grid& grid, double link_kbit_s);
+
+  /// The other concentrator of `substation` sends nothing, so its share of the link is free.
+  void set_sole_sender(SubstationId substation, bool is_sole_sender);
+
+  /// Removes the messages from `outbox[first_index]` on that must wait or are not needed.
+  void hold_messages(GridTime now, std::size_t first_index, Outbox& outbox);
+
+  void release_messages(GridTime now, Outbox& outbox);
+
+ private:
+  /// One datagram.
+  struct Entry {
+    std::shared_ptr<const wire::Message> message;
+    std::vector<NodeId> relays;
+    GridTime time;  ///< When it was last requested, or when it was sent.
+  };
+
+  struct Downlink {
+    GridTime idle_time;          ///< When everything that was sent has used up its share.
+    GridTime next_summary_time;  ///< The same, of the summaries' own share.
+    GridTime round_expiry;
+    std::int64_t round_issued_ns = 0;
+    std::deque<Entry> waiting_entries;  ///< By priority.
+    std::deque<Entry> sent_entries;     ///< By time.
+    bool is_sole_sender = false;
+  };
+
+  /// What all the links have in common for one summary.
+  struct SummaryFacts {
+    const wire::Message* message = nullptr;
+    std::size_t size = 0;
+    std::int64_t issued_ns = 0;
+    std::int64_t expiry_ns = 0;
+  };
+
+  static SummaryFacts describe_summary(const wire::Message& message);
+  static void queue_message(GridTime now, const OutgoingMessage& outgoing, Downlink& link);
+  Duration get_busy_time(const Downlink& link, std::size_t size, double share) const;
+  bool admit_summary(GridTime now, const SummaryFacts& summary, Downlink& link) const;
+
+  const Grid& grid_;
+  double link_kbit_s_;
+  std::vector<Downlink> links_;  ///< By substation.
+};
+
+}  // namespace zomara
