@@ -5,7 +5,7 @@
 #include "common/protocol/bundle.hpp"
 #include "common/protocol/envelope.hpp"
 #include "common/protocol/packing.hpp"
-#include "common/protocol/report.hpp"
+#include "common/protocol/report_frame.hpp"
 #include "fuzz/targets.hpp"
 #include "sim/scenario/scenario.hpp"
 #include "support/temporary_directory.hpp"
@@ -62,6 +62,25 @@ bool run_report(std::string_view input) {
   check_property(!report || decode_report(view_bytes(encode_report(*report))),
                  "a decoded report can be encoded and decoded again");
   return report.has_value();
+}
+
+bool run_report_frame(std::string_view input) {
+  const std::optional<ReportFrame> frame = decode_report_frame(input);
+  const std::optional<std::string> bytes = frame ? encode_report_frame(*frame) : std::nullopt;
+  check_property(!bytes || decode_report_frame(*bytes),
+                 "a decoded frame can be encoded and decoded again");
+  return frame.has_value();
+}
+
+Seeds make_report_frame_seeds() {
+  const auto reading = std::make_shared<wire::Message>();
+  reading->mutable_meter_reading()->add_output_mw(1);
+  reading->mutable_meter_reading()->add_output_mvar(1);
+  const auto status = std::make_shared<wire::Message>();
+  status->mutable_relay_status()->add_operation_counts(1);
+  return {encode_report_frame({{{.sample_time = now}, {.feeder = FeederId{1}, .frequency_hz = 50}},
+                               {{{Role::meter, 1}, reading}, {{Role::relay, 1}, status}}})
+              .value()};
 }
 
 bool run_bus_frame(std::string_view input) {
@@ -128,6 +147,7 @@ std::vector<FuzzTarget> list_parser_targets() {
   return {{"envelope", run_envelope, [] { return Seeds{get_sealed_datagram().bytes}; }},
           {"bundle", run_bundle, make_bundle_seeds},
           {"report", run_report, [] { return Seeds{std::string(view_bytes(encode_report({})))}; }},
+          {"report_frame", run_report_frame, make_report_frame_seeds},
           {"bus_frame", run_bus_frame, make_bus_seeds},
           {"grid_csv", run_grid_csv, make_csv_seeds},
           {"scenario", run_scenario, make_scenario_seeds}};

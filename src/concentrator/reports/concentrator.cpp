@@ -123,25 +123,25 @@ class Concentrator::Implementation {
     return feeder != nullptr;
   }
 
-  bool is_sole_sender(GridTime now, SubstationId substation) const {
+  SenderRole get_sender_role(GridTime now, SubstationId substation) const {
     const ConcentratorPair pair = get_concentrators(grid_[substation], concentrator_count_);
-    return !monitor_.is_peer_heard(now, pair[pair[0].index == index_ ? 1 : 0].index);
+    const bool is_first = pair[0].index == index_;
+    if (!monitor_.is_peer_heard(now, pair[is_first ? 1 : 0].index)) {
+      return SenderRole::sole;
+    }
+    return is_first ? SenderRole::primary : SenderRole::standby;
   }
 
-  /// On a limited link, a substation's second concentrator only repeats a table that is missing.
+  /// On a limited link, a standby only repeats a table that is missing.
   bool is_table_standby(GridTime now, std::uint32_t feeder) {
-    if (!has_link_limit_ || shard_.find_feeder(feeder) == nullptr) {
-      return false;
-    }
-    const SubstationId substation = grid_.feeders[feeder].substation;
-    return get_concentrators(grid_[substation], concentrator_count_)[1].index == index_ &&
-           !is_sole_sender(now, substation);
+    return has_link_limit_ && shard_.find_feeder(feeder) != nullptr &&
+           get_sender_role(now, grid_.feeders[feeder].substation) == SenderRole::standby;
   }
 
   void schedule_downlinks(GridTime now, std::size_t first_index, Outbox& outbox) {
     if (has_link_limit_) {
       for (const SubstationId substation : shard_.get_substations()) {
-        downlinks_.set_sole_sender(substation, is_sole_sender(now, substation));
+        downlinks_.set_role(substation, get_sender_role(now, substation));
       }
       downlinks_.hold_messages(now, first_index, outbox);
       downlinks_.release_messages(now, outbox);

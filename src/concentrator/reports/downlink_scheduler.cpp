@@ -1,6 +1,7 @@
 #include "concentrator/reports/downlink_scheduler.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "common/core/link_traffic.hpp"
 #include "common/protocol/bundle.hpp"
@@ -10,9 +11,17 @@
 namespace zomara {
 namespace {
 
-/// Of the link, for each of a substation's two concentrators.
-constexpr double sender_share = 0.45;
-constexpr double summary_share = 0.35;
+/// The summaries of both concentrators take at most this share of the link.
+constexpr double summary_share = 0.7;
+
+/// By `SenderRole`: the share of the link for the summaries of both and the sender's other
+/// messages. A standby has few of those.
+constexpr std::array sender_shares = {0.85, 0.75, 0.9};
+
+/// A relay turns to the other concentrator whenever its requests go unanswered, so a standby that
+/// is asked for this long knows that the primary has no model.
+constexpr Duration model_takeover_time = 5s;
+constexpr Duration max_request_gap = 2500ms;
 
 /// A message that is requested again within this time of its transmission is still on its way, or
 /// was when the relay asked. That is a round trip with a full datagram ahead each way at 64 kbit/s.
@@ -20,6 +29,9 @@ constexpr Duration repeat_time = 500ms;
 
 /// Every sender repeats a message that it still needs, or replaces it, within this time.
 constexpr Duration max_wait = 1s;
+
+/// A relay repeats no request while chunks arrive. A whole answer takes 7 s at 64 kbit/s.
+constexpr Duration max_chunk_wait = 15s;
 
 /// The copies of a table for one substation can fall into two timer periods.
 constexpr Duration table_collection_time = 10ms;
@@ -44,16 +56,14 @@ DownlinkScheduler::DownlinkScheduler(const Grid& grid, double link_kbit_s)
       link_kbit_s_(link_kbit_s),
       links_(link_kbit_s > 0 ? grid.substations.size() : 0) {}
 
-void DownlinkScheduler::set_sole_sender(SubstationId substation, bool is_sole_sender) {
+void DownlinkScheduler::set_role(SubstationId substation, SenderRole role) {
   if (!links_.empty()) {
-    links_[to_index(substation)].is_sole_sender = is_sole_sender;
+    links_[to_index(substation)].role = role;
   }
 }
 
-Duration DownlinkScheduler::get_busy_time(const Downlink& link, std::size_t size,
-                                          double share) const {
-  return get_transmission_time(datagram_header_size + size,
-                               (link.is_sole_sender ? 2 : 1) * share * link_kbit_s_);
+Duration DownlinkScheduler::get_busy_time(std::size_t size, double share) const {
+  return get_transmission_time(datagram_header_size + size, share * link_kbit_s_);
 }
 
 DownlinkScheduler::SummaryFacts DownlinkScheduler::describe_summary(const wire::Message& message) {
@@ -76,11 +86,24 @@ bool DownlinkScheduler::admit_summary(GridTime now, const SummaryFacts& summary,
   if (!is_new_round && now < link.next_summary_time) {
     return false;
   }
+  const int sender_count = link.role == SenderRole::sole ? 1 : 2;
   // Summaries come at their own period, so unused time carries over to the next one.
-  const Duration interval = get_busy_time(link, summary.size, summary_share);
+  const Duration interval = sender_count * get_busy_time(summary.size, summary_share);
   link.next_summary_time = std::clamp(link.next_summary_time, now - interval, now) + interval;
-  link.idle_time = std::max(link.idle_time, now) + get_busy_time(link, summary.size, sender_share);
+  link.idle_time =
+      std::max(link.idle_time, now) +
+      sender_count * get_busy_time(summary.size, sender_shares.at(to_index(link.role)));
   return true;
+}
+
+bool DownlinkScheduler::admit_chunk(GridTime now, Downlink& link) {
+  if (link.role != SenderRole::standby) {
+    return true;
+  }
+  if (now - std::exchange(link.last_chunk_time, now) > max_request_gap) {
+    link.first_chunk_time = now;
+  }
+  return now - link.first_chunk_time >= model_takeover_time;
 }
 
 void DownlinkScheduler::queue_message(GridTime now, const OutgoingMessage& outgoing,
@@ -94,6 +117,12 @@ void DownlinkScheduler::queue_message(GridTime now, const OutgoingMessage& outgo
     return;
   }
   std::deque<Entry>& entries = link.waiting_entries;
+  // Chunks are last, and a request for another model replaces them.
+  while (outgoing.message->has_model_chunk() && !entries.empty() &&
+         entries.back().message->has_model_chunk() &&
+         entries.back().message->model_chunk().hash() != outgoing.message->model_chunk().hash()) {
+    entries.pop_back();
+  }
   auto entry = std::ranges::find(entries, outgoing.message, &Entry::message);
   if (entry == entries.end()) {
     entry = entries.insert(
@@ -120,7 +149,9 @@ void DownlinkScheduler::hold_messages(GridTime now, std::size_t first_index, Out
     }
     Downlink& link = links_[to_index(grid_.feeders[outgoing.destination.index].substation)];
     if (!outgoing.message->has_incident_summary()) {
-      queue_message(now, outgoing, link);
+      if (!outgoing.message->has_model_chunk() || admit_chunk(now, link)) {
+        queue_message(now, outgoing, link);
+      }
       return true;
     }
     if (outgoing.message.get() != summary.message) {
@@ -141,7 +172,10 @@ void DownlinkScheduler::release_messages(GridTime now, Outbox& outbox) {
       link.sent_entries.pop_front();
     }
     std::deque<Entry>& entries = link.waiting_entries;
-    std::erase_if(entries, [now](const Entry& entry) { return now - entry.time > max_wait; });
+    std::erase_if(entries, [now](const Entry& entry) {
+      return now - entry.time > max_wait &&
+             (now - entry.time > max_chunk_wait || !entry.message->has_model_chunk());
+    });
     while (!entries.empty() && now >= link.round_expiry && now >= link.idle_time &&
            (!entries.front().message->has_table_slice() ||
             now - entries.front().time >= table_collection_time)) {
@@ -150,9 +184,8 @@ void DownlinkScheduler::release_messages(GridTime now, Outbox& outbox) {
       entry.time = now;
       send_to_each(entry.relays, entry.message, outbox);
       link.idle_time =
-          now + get_busy_time(link,
-                              get_bundle_size(entry.message->ByteSizeLong(), entry.relays.size()),
-                              sender_share);
+          now + get_busy_time(get_bundle_size(entry.message->ByteSizeLong(), entry.relays.size()),
+                              sender_shares.at(to_index(link.role)));
     }
   }
 }

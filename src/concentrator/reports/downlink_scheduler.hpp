@@ -9,6 +9,13 @@
 
 namespace zomara {
 
+/// A concentrator's part in the traffic to one substation.
+enum class SenderRole : std::uint8_t {
+  primary,  ///< It sends the tables and models.
+  standby,  ///< It sends those only where the primary has failed to.
+  sole,     ///< The other concentrator is not heard.
+};
+
 /// Keeps what a concentrator sends to each substation within its share of that substation's link.
 /// The link then has no queue, so a round waits only for the datagram in transmission.
 ///
@@ -20,8 +27,7 @@ class DownlinkScheduler {
   /// A `link_kbit_s` of 0 passes every message at once. `grid` must outlive the scheduler.
   DownlinkScheduler(const Grid& grid, double link_kbit_s);
 
-  /// The other concentrator of `substation` sends nothing, so its share of the link is free.
-  void set_sole_sender(SubstationId substation, bool is_sole_sender);
+  void set_role(SubstationId substation, SenderRole role);
 
   /// Removes the messages from `outbox[first_index]` on that must wait or are not needed.
   void hold_messages(GridTime now, std::size_t first_index, Outbox& outbox);
@@ -43,7 +49,10 @@ class DownlinkScheduler {
     std::int64_t round_issued_ns = 0;
     std::deque<Entry> waiting_entries;  ///< By priority.
     std::deque<Entry> sent_entries;     ///< By time.
-    bool is_sole_sender = false;
+    /// The first and the newest model chunk that a standby was asked for, with no long gap between.
+    GridTime first_chunk_time;
+    GridTime last_chunk_time;
+    SenderRole role = SenderRole::primary;
   };
 
   /// What all the links have in common for one summary.
@@ -55,8 +64,9 @@ class DownlinkScheduler {
   };
 
   static SummaryFacts describe_summary(const wire::Message& message);
+  static bool admit_chunk(GridTime now, Downlink& link);
   static void queue_message(GridTime now, const OutgoingMessage& outgoing, Downlink& link);
-  Duration get_busy_time(const Downlink& link, std::size_t size, double share) const;
+  Duration get_busy_time(std::size_t size, double share) const;
   bool admit_summary(GridTime now, const SummaryFacts& summary, Downlink& link) const;
 
   const Grid& grid_;

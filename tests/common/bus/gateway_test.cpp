@@ -1,6 +1,7 @@
 #include "common/bus/gateway.hpp"
 
 #include <deque>
+#include <set>
 
 #include "common/bus/layout.hpp"
 #include "common/bus/relay_network.hpp"
@@ -43,7 +44,7 @@ struct BusNode {
       : gateway(config), channel(config, start_time) {}
 
   void forward_control(Now now) {
-    gateway.forward_outbound(Channel::control);
+    gateway.forward_outbound(now.grid);
     gateway.forward_inbound();
     gateway.forward_broadcasts(now, channel);
   }
@@ -252,20 +253,121 @@ TEST_F(GatewayTest, TablesUseSharedMemoryAndOverflowToTheSocket) {
   EXPECT_THAT(receive_datagrams(relays[0]), SizeIs(2));
 }
 
-TEST_F(GatewayTest, ReportsHaveTheirOwnQueueAndAStormOverflowsToTheSocket) {
-  LinkConditionsWriter(nodes.make_config(relay_ids[0]).runtime_directory).set_storm_factor(2.5);
-  SecureChannel concentrator(nodes.make_config(concentrator_id), Channel::report, now.grid);
-  for (int index = 0; index < 60; ++index) {
-    relays[0].send_report(now, concentrator_id, {.sample_time = now.grid});
+class FrameGatewayTest : public GatewayTest {
+ protected:
+  void send_report(std::size_t index) {
+    relays[index].send_report(
+        now, concentrator_id,
+        {.sample_time = now.grid - now.grid.time_since_epoch() % sample_period,
+         .feeder = FeederId{relay_ids[index].index}});
   }
-  const std::size_t direct_count = receive_all(concentrator).size();
-  EXPECT_GT(direct_count, 0);
-  buses[1].forward_control(now);
-  EXPECT_THAT(receive_all(concentrator), IsEmpty());
-  buses[1].gateway.forward_outbound(Channel::report);
-  const std::vector<std::string> payloads = receive_all(concentrator);
-  EXPECT_EQ(direct_count + payloads.size(), 150);
-  EXPECT_EQ(decode_report(payloads.at(0)).value().sample_time, now.grid);
+
+  void send_reports(std::size_t count = relay_count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      send_report(index);
+    }
+  }
+
+  /// Returns the number of reports in each frame that `gateway` sends now.
+  std::vector<std::size_t> count_framed_reports(Gateway& gateway) {
+    gateway.send_frames(now);
+    std::vector<std::size_t> counts;
+    for (const std::string& payload : receive_all(receiver)) {
+      counts.push_back(decode_report_frame(payload).value().reports.size());
+    }
+    return counts;
+  }
+
+  SecureChannel receiver{nodes.make_config(concentrator_id), Channel::report, now.grid};
+};
+
+TEST_F(FrameGatewayTest, EitherLaneSendsOneFrameForASubstation) {
+  for (BusNode& bus : buses) {
+    advance_time(sample_period);
+    send_reports();
+    bus.forward_control(now);
+    EXPECT_THAT(receive_all(receiver), IsEmpty());
+    EXPECT_THAT(count_framed_reports(bus.gateway), ElementsAre(relay_count));
+    EXPECT_THAT(count_framed_reports(buses[0].gateway), IsEmpty());
+  }
+}
+
+TEST_F(FrameGatewayTest, FailedRelayDelaysItsNeighboursOnceAndBriefly) {
+  send_reports();
+  count_framed_reports(buses[0].gateway);
+  advance_time(sample_period);
+  send_reports(relay_count - 1);
+  EXPECT_THAT(count_framed_reports(buses[0].gateway), IsEmpty());
+  advance_time(UplinkSchedule::max_source_wait);
+  EXPECT_THAT(count_framed_reports(buses[1].gateway), ElementsAre(relay_count - 1));
+  advance_time(sample_period);
+  send_reports(relay_count - 1);
+  EXPECT_THAT(count_framed_reports(buses[0].gateway), ElementsAre(relay_count - 1));
+}
+
+TEST_F(FrameGatewayTest, RelayCannotReportForItsNeighbour) {
+  relays[0].send_report(now, concentrator_id, {.feeder = FeederId{relay_ids[1].index}});
+  EXPECT_THAT(count_framed_reports(buses[0].gateway), IsEmpty());
+}
+
+TEST_F(FrameGatewayTest, StatusTravelsInTheFrame) {
+  const auto status = std::make_shared<wire::Message>();
+  status->mutable_relay_status()->set_read_ns(7);
+  send_from_relay(relays[2], status);
+  buses[0].forward_control(now);
+  EXPECT_THAT(receive_at_concentrator(), IsEmpty());
+  buses[0].gateway.send_frames(now);
+  const ReportFrame frame = decode_report_frame(receive_all(receiver).at(0)).value();
+  EXPECT_EQ(frame.messages.at(0).sender, relay_ids[2]);
+  EXPECT_EQ(frame.messages[0].message->relay_status().read_ns(), 7);
+}
+
+TEST_F(FrameGatewayTest, StormAddsNothingToAFrameAndOverflowsToTheSocket) {
+  LinkConditionsWriter(nodes.make_config(relay_ids[0]).runtime_directory).set_storm_factor(2.5);
+  for (int index = 0; index < 60; ++index) {
+    advance_time(sample_period);
+    send_report(0);
+  }
+  std::set<GridTime> times;
+  for (const std::string& payload : receive_all(receiver)) {
+    times.insert(decode_report(payload).value().sample_time);
+  }
+  EXPECT_GT(times.size(), 0);
+  buses[1].gateway.send_frames(now);
+  const ReportFrame frame = decode_report_frame(receive_all(receiver).at(0)).value();
+  EXPECT_LE(frame.reports.size() + times.size(), 61);
+  for (const Report& report : frame.reports) {
+    times.insert(report.sample_time);
+  }
+  EXPECT_THAT(times, SizeIs(60));
+}
+
+TEST_F(FrameGatewayTest, SlowLinkGetsSeveralSamplesInEachFrame) {
+  NodeConfig config = nodes.make_config({Role::bus, 0});
+  config.options.link_kbit_s = 48;
+  buses.clear();
+  Gateway gateway(config);
+  std::vector<std::size_t> counts;
+  for (int index = 0; index < 30; ++index) {
+    advance_time(sample_period);
+    send_reports();
+    std::ranges::copy(count_framed_reports(gateway), std::back_inserter(counts));
+  }
+  EXPECT_THAT(counts, SizeIs(15));
+  EXPECT_THAT(std::span(counts).subspan(1), testing::Each(2 * relay_count));
+}
+
+TEST_F(GatewayTest, SummariesAlternateBetweenTheLanesOfALimitedLink) {
+  NodeConfig config = nodes.make_config(concentrator_id);
+  config.options.link_kbit_s = 256;
+  concentrators.clear();
+  concentrators.emplace_back(config, now.grid);
+  for (BusNode& bus : buses) {
+    const std::string expected = send_to_relays(make_broadcast_message(to_nanoseconds(now.grid)));
+    bus.forward_control(now);
+    EXPECT_THAT(receive_shared(relays[0]), ElementsAre(expected));
+  }
+  EXPECT_EQ(concentrators[0].get_counters().sent.get_count(), lane_count);
 }
 
 TEST_F(GatewayTest, RelayOnAHostWithoutBusNodesUsesItsSocket) {

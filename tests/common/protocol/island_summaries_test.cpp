@@ -25,5 +25,19 @@ TEST(IslandSummaries, GiveEachSubstationTheRoundOfItsIsland) {
   EXPECT_EQ(get_live_rank(summary, 100), 0);
 }
 
+TEST(IslandSummaries, TrimmingKeepsWhatConcernsTheGivenFeeders) {
+  wire::IncidentSummary summary = make_summary(10, 100);
+  EXPECT_EQ(trim_summary(summary, {}), nullptr);
+  for (const std::uint32_t difference : {3, 21, 2, 300}) {
+    summary.add_excluded_feeders(difference);
+  }
+  add_island_summary(make_summary(20, 50), std::array{0U, 24U, 300U}, summary);
+  const auto trimmed = trim_summary(summary, std::array{FeederId{24}, FeederId{25}, FeederId{26}});
+  EXPECT_THAT(trimmed->incident_summary().excluded_feeders(), testing::ElementsAre(24, 2));
+  EXPECT_THAT(list_island_substations(trimmed->incident_summary().islands(0)),
+              testing::ElementsAre(24));
+  EXPECT_EQ(get_island_summary(trimmed->incident_summary(), FeederId{24}).round().rank(), 20);
+}
+
 }  // namespace
 }  // namespace zomara

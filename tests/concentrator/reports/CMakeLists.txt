@@ -1,1 +1,1 @@
-zomara_add_test(concentrator zomara::concentrator zomara::input)
+zomara_add_test(concentrator zomara::concentrator zomara::input zomara::transport)

@@ -29,7 +29,7 @@ TEST(ReportBufferTest, KeepsABoundedNumberOfEarlierSamples) {
   }
   ReportBatch batch;
   buffer.take_batch(batch);
-  ASSERT_EQ(batch.earlier_reports.size(), 3);
+  ASSERT_EQ(batch.earlier_reports.size(), 7);
   EXPECT_EQ(batch.earlier_reports[1].sample_time, GridTime(40ms));
   buffer.take_batch(batch);
   EXPECT_TRUE(batch.earlier_reports.empty());

@@ -1,0 +1,126 @@
+#include "concentrator/reports/downlink_scheduler.hpp"
+
+#include <gmock/gmock.h>
+
+#include "common/input/grid_files.hpp"
+#include "common/transport/substation_links.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Body = wire::Message::BodyCase;
+
+class DownlinkSchedulerTest : public testing::Test {
+ protected:
+  static std::shared_ptr<wire::Message> make_chunk() {
+    auto message = std::make_shared<wire::Message>();
+    message->mutable_model_chunk()->set_data(std::string(560, 'm'));
+    return message;
+  }
+
+  static std::shared_ptr<wire::Message> make_summary(GridTime issue_time) {
+    auto message = std::make_shared<wire::Message>();
+    wire::ShedRound& round = *message->mutable_incident_summary()->mutable_round();
+    round.set_issued_ns(to_nanoseconds(issue_time));
+    round.set_expiry_ns(to_nanoseconds(issue_time + 100ms));
+    return message;
+  }
+
+  /// Returns true if `message` leaves at once.
+  bool send_message(const std::shared_ptr<const wire::Message>& message) {
+    Outbox outbox;
+    for (const FeederId feeder : grid.substations[0].feeders) {
+      outbox.push_back({to_node(feeder), message});
+    }
+    scheduler.hold_messages(now, 0, outbox);
+    transmit_outbox(outbox);
+    return !outbox.empty();
+  }
+
+  void transmit_outbox(const Outbox& outbox) {
+    links.transmit_messages(now, {.kbit_s = 256}, {Role::concentrator}, outbox, 1,
+                            [&](const OutgoingMessage& outgoing, Duration delay) {
+                              max_delay = std::max(max_delay, delay);
+                              if (outgoing.destination.index == 0) {
+                                sent_bodies.push_back(outgoing.message->body_case());
+                              }
+                            });
+  }
+
+  void run_for(Duration duration) {
+    for (const GridTime end = now + duration; now < end; now += 5ms) {
+      Outbox outbox;
+      scheduler.release_messages(now, outbox);
+      transmit_outbox(outbox);
+    }
+  }
+
+  const Grid grid = load_grid();
+  DownlinkScheduler scheduler{grid, 256};
+  SubstationLinks links{grid, 1};
+  GridTime now{1000s};
+  std::vector<Body> sent_bodies;
+  Duration max_delay{};
+};
+
+TEST_F(DownlinkSchedulerTest, RoundLeavesAtOnceAndTheRestFollowsItByPriority) {
+  const auto slice = std::make_shared<wire::Message>();
+  slice->mutable_table_slice();
+  const auto order = std::make_shared<wire::Message>();
+  order->mutable_switch_order();
+  for (const auto& message : {make_chunk(), slice, order}) {
+    EXPECT_FALSE(send_message(message));
+  }
+  EXPECT_TRUE(send_message(make_summary(now)));
+  run_for(100ms);
+  EXPECT_THAT(sent_bodies, ElementsAre(Body::kIncidentSummary));
+  run_for(200ms);
+  EXPECT_THAT(sent_bodies, ElementsAre(Body::kIncidentSummary, Body::kSwitchOrder,
+                                       Body::kTableSlice, Body::kModelChunk));
+}
+
+TEST_F(DownlinkSchedulerTest, DropsRepeatsOfASummaryButNoNewRound) {
+  const auto summary = make_summary(now);
+  int sent_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    sent_count += send_message(summary) ? 1 : 0;
+  }
+  EXPECT_EQ(sent_count, 2);
+  EXPECT_TRUE(send_message(make_summary(now + 1ms)));
+}
+
+TEST_F(DownlinkSchedulerTest, ModelFormsNoQueueAndRepeatedRequestsSendItOnce) {
+  std::vector<std::shared_ptr<wire::Message>> chunks(12);
+  std::ranges::generate(chunks, make_chunk);
+  for (int request = 0; request < 4; ++request) {
+    std::ranges::for_each(chunks, [&](const auto& chunk) { send_message(chunk); });
+    run_for(120ms);
+  }
+  run_for(1s);
+  EXPECT_EQ(sent_bodies.size(), chunks.size());
+  EXPECT_LT(max_delay, 35ms);
+}
+
+TEST_F(DownlinkSchedulerTest, StandbySendsAModelOnlyIfTheRelayKeepsAsking) {
+  scheduler.set_role(SubstationId{0}, SenderRole::standby);
+  for (int request = 0; request < 5; ++request) {
+    send_message(make_chunk());
+    run_for(1s);
+  }
+  EXPECT_THAT(sent_bodies, IsEmpty());
+  send_message(make_chunk());
+  run_for(100ms);
+  EXPECT_THAT(sent_bodies, ElementsAre(Body::kModelChunk));
+}
+
+TEST_F(DownlinkSchedulerTest, UnlimitedLinkPassesEverything) {
+  DownlinkScheduler unlimited(grid, 0);
+  Outbox outbox(100, {{Role::relay, 0}, make_chunk()});
+  unlimited.hold_messages(now, 0, outbox);
+  EXPECT_EQ(outbox.size(), 100);
+}
+
+}  // namespace
+}  // namespace zomara
