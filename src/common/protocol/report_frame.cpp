@@ -31,11 +31,14 @@ struct ReportRow {
   std::int64_t open_breakers, operable_breakers, commanded_breakers;
 };
 
-/// One sample of one meter. Only the sample of a reading has a status, and its history has none.
+static_assert(encoded_report_size == 94, "A new field of Report needs a column in ReportRow");
+
+/// One sample of one meter. Only the sample of a reading has a status and the later columns.
 struct MeterRow {
   enum Status : std::int64_t { no_status, offline, online };
 
   std::int64_t unit, sample_index, status, mw, mvar;
+  std::int64_t offset_mw, energy_mwh, has_energy, has_trip_command;
 };
 
 template <typename Row>
@@ -150,6 +153,10 @@ std::vector<std::int64_t> pack_meter_readings(std::span<const SampledMessage> me
       if (age == 0) {
         stored_row = row;
         stored_row.status = reading.is_online() ? MeterRow::online : MeterRow::offline;
+        stored_row.offset_mw = pack_float(reading.offset_mw());
+        stored_row.energy_mwh = pack_float(reading.energy_mwh());
+        stored_row.has_energy = reading.has_energy_mwh() ? 1 : 0;
+        stored_row.has_trip_command = reading.has_trip_command() ? 1 : 0;
       }
     }
   }
@@ -171,6 +178,11 @@ void unpack_meter_readings(const std::vector<std::int64_t>& cells,
     wire::MeterReading& reading = *message->mutable_meter_reading();
     reading.set_sample_index(newest.sample_index);
     reading.set_is_online(newest.status == MeterRow::online);
+    reading.set_offset_mw(unpack_float(newest.offset_mw));
+    reading.set_has_trip_command(newest.has_trip_command != 0);
+    if (newest.has_energy != 0) {
+      reading.set_energy_mwh(unpack_float(newest.energy_mwh));
+    }
     for (int age = 0; age < meter_history_length && std::cmp_less_equal(age, index); ++age) {
       const auto row = get_row<MeterRow>(cells, index - age);
       if (row.unit != newest.unit || row.sample_index != newest.sample_index - age) {

@@ -26,7 +26,9 @@ class MeterDaemon {
         queues_(map_relay_queues(config.runtime_directory, config.self.id)),
         channel_(config, clock.get_now().grid),
         meter_(config.max_terminal_mva, config.server_counts.concentrator_count) {
-    queues_->set_uplink(config.substation_feeders.empty() ? to_uplink(unit_) : to_uplink(config.substation_feeders.front()));
+    queues_->set_uplink(config.substation_feeders.empty()
+                            ? to_uplink(unit_)
+                            : to_uplink(config.substation_feeders.front()));
     channel_.set_bypass(std::bind_front(&MeterDaemon::push_envelope, this));
     if (config.accepts_commands) {
       command_thread_ = std::jthread(std::bind_front(&MeterDaemon::forward_commands, this));
@@ -92,7 +94,7 @@ class MeterDaemon {
   UnitBus bus_;
   std::shared_ptr<RelayQueues> queues_;
   GridTime sample_time_;  ///< Of the reading that is being sent.
-  std::mutex mutex_;  ///< For the next two.
+  std::mutex mutex_;      ///< For the next two.
   ControlChannel channel_;
   Meter meter_;
   std::jthread command_thread_;

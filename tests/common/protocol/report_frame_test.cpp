@@ -41,6 +41,11 @@ SampledMessage make_reading(std::int64_t sample_index, bool is_online) {
   wire::MeterReading& reading = *message->mutable_meter_reading();
   reading.set_sample_index(sample_index);
   reading.set_is_online(is_online);
+  if (!is_online) {
+    reading.set_offset_mw(-3.5F);
+    reading.set_energy_mwh(0);
+    reading.set_has_trip_command(true);
+  }
   for (std::int64_t index = sample_index; index > sample_index - 4; --index) {
     reading.add_output_mw(index == 99 ? NAN : 1.2345F * static_cast<float>(index));
     reading.add_output_mvar(-static_cast<float>(index));
