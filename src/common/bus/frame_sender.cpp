@@ -70,6 +70,9 @@ void FrameSender::send_uplink_frames(Now now, std::span<const Source> sources) {
         .take_envelopes(
             [&](const RoutedEnvelope& envelope) { add_envelope(now.grid, source, envelope); });
   }
+  if (link_kbit_s_ > 0) {
+    assembler_.thin_reports();
+  }
   assembler_.send_frames([&](NodeId concentrator, std::string_view payload) {
     channel_.queue_payload(now, concentrator, payload);
     schedule.add_datagram(now.grid, link_kbit_s_,

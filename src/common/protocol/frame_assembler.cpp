@@ -1,6 +1,7 @@
 #include "common/protocol/frame_assembler.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace zomara {
 namespace {
@@ -67,6 +68,28 @@ void FrameAssembler::add_meter_reading(UplinkId uplink, std::uint32_t concentrat
   for (const NodeId concentrator :
        get_concentrators(FeederId{to_index(uplink)}, concentrator_count)) {
     add_message(concentrator, message);
+  }
+}
+
+void FrameAssembler::thin_reports() {
+  // A median of three outvotes one bad sensor.
+  constexpr int reports_per_sample = 3;
+  for (auto& [concentrator, frame] : frames_) {
+    std::vector<Report>& reports = frame.reports;
+    const auto is_newest = [&](std::size_t index) {
+      return index + 1 == reports.size() || reports[index + 1].feeder != reports[index].feeder;
+    };
+    std::map<GridTime, int> kept_counts;
+    std::vector<Report> kept_reports;
+    for (std::size_t index = 0; index < reports.size(); ++index) {
+      kept_counts[reports[index].sample_time] += is_newest(index) ? 1 : 0;
+    }
+    for (std::size_t index = 0; index < reports.size(); ++index) {
+      if (is_newest(index) || kept_counts[reports[index].sample_time]++ < reports_per_sample) {
+        kept_reports.push_back(reports[index]);
+      }
+    }
+    reports = std::move(kept_reports);
   }
 }
 

@@ -33,6 +33,10 @@ class FrameAssembler {
   void add_meter_reading(UplinkId uplink, std::uint32_t concentrator_count,
                          const SampledMessage& message);
 
+  /// For a link that cannot carry every report. Of a backlog it keeps each relay's newest report,
+  /// and three reports of every sample.
+  void thin_reports();
+
   /// Sends one frame to each concentrator, or more if they would not fit their datagrams.
   void send_frames(const Sender& send_payload);
 

@@ -87,6 +87,9 @@ void VirtualGateways::send_frames(Uplink& uplink) {
   if (const GridTime time = uplink.schedule.get_frame_time(uplink.sources); time > get_time()) {
     return schedule_check(uplink, time);
   }
+  if (environment_.scenario.options.link_kbit_s > 0) {
+    uplink.assembler.thin_reports();
+  }
   uplink.assembler.send_frames([&](NodeId concentrator, std::string_view payload) {
     uplink.schedule.add_datagram(get_time(), environment_.scenario.options.link_kbit_s,
                                  datagram_header_size + envelope_overhead + payload.size());

@@ -354,7 +354,7 @@ TEST_F(FrameGatewayTest, SlowLinkGetsSeveralSamplesInEachFrame) {
     std::ranges::copy(count_framed_reports(gateway), std::back_inserter(counts));
   }
   EXPECT_THAT(counts, SizeIs(15));
-  EXPECT_THAT(std::span(counts).subspan(1), testing::Each(2 * relay_count));
+  EXPECT_THAT(std::span(counts).subspan(1), testing::Each(relay_count + 3));
 }
 
 TEST_F(GatewayTest, SummariesAlternateBetweenTheLanesOfALimitedLink) {
