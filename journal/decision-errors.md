@@ -52,4 +52,36 @@ the zone has a unit: its model sees an interpolated jump, which is smaller than 
 | The rule for a voltage collapse fired in the exciters' swing | It needs a voltage that has not been high since the step, and a complete cut | `loss-at-power-station-is-oversized` 158% | 105% |
 | A top-up for a ramp aimed at the edge of the band | It aims half way to nominal | Ramps, basic: 5 of 112 broke | 0 of 220 |
 | A loss in a fitted oscillation was absorbed by the oscillator | Its jump of phase is detected, as after a fault | `loss-after-oscillation` 80% | 92% |
+| A fall from above nominal, or in a swing, confirmed a small step or a lasting imbalance | It counts from nominal, and not from above the band | `slow-recovery-in-oscillation` 11 MW and `collapse-after-manual-shed` 15 MW with no loss | None |
+| An urgent frequency released any doubtful trip, also where a resistive fault had caused it | The trip needs odds of e^3, or e^8 after a fault | Small island, basic: 4 collapses with no loss in 215 `short_circuits` | None of those |
+| A size just after a clearing has heavy tails | Its bound is twice as wide for 0.5 s | `imitations` 701002213 and 701004222, basic: 122% and 124% | 107% and 112% |
+| Two unresolved steps 0.9 s apart were -60 and +73 MW | They merge at any distance | `short_circuits` 701004081, basic: 34 MW with no loss | None |
+| A voltage that slid under a held loss was ignored after a trip, and silent load stayed reserved | The slide counts in a fault, and ends the reservation | `trip-after-held-loss`, basic, collapsed in the rig | Held in the rig; the study still collapses |
+| One coefficient for all lines made a source's line losses too certain | 20% of their change is added to its error | `relief_second` 701002102: 110.5% | Held |
 | Frames waited at most 0.6 s for an overloaded fleet | 1 s, as long as a table arms a late relay | `severely-overloaded-relay-hosts`, full: a collapse | 48.71 Hz and 104% |
+
+Three attempts failed. To release a doubtful trip only after a matching fall of frequency removed the same collapses, but its wait of 100 ms took three station trips in 135 under 48.8 Hz.
+To hold a step after a clearing until its error was under 5% fixed both over-sheds, but took the nadir of a plain case from 49.67 to 49.40 Hz, and its relief to 7.7 s.
+A bound that narrows three times later near the minimum changed none of 15 failures in 240.
+
+## A resistive fault and a lost source
+
+A fault that drew less than the unmetered generation passed for its loss, at any bus. No profile has both, so no rate showed it, but every grid with much solar generation would.
+The two differ in the flows before the step. A line's Mvar losses change by twice its reactance, times its earlier flow, times the change of that flow.
+`test_source_flows` projects the unexplained Mvar on the pattern that a source at the bus would leave. The share was 0.8 to 1.5 for most losses, and -0.5 to 0.5 for most faults.
+
+The table has 80 purely resistive faults of 120 ms and 20 to 130 MW, at random buses, with a larger source at another random bus (seeds from 701104000, full wiring, in the rig).
+
+| Rule | Broken |
+|---|---|
+| No test | 74 |
+| A share under 0.5 waits 0.5 s | 25, and it delayed 2 to 13% of real losses, nearly all under 100 MW |
+| A share that is not clearly over 0.5 waits 0.2 s, and only one that is clearly too low waits 0.5 s | 9 |
+
+Relief for 120 `relief` scenarios stayed at 101 ms at the median and 156 ms at p99. A regression that also fitted R/X and the loads' Mvar, and so could use the step's own bus, was twice as noisy.
+An allowance for the flows of other sources made the test too lenient, because the real source is then one of them: 17 of 40 broke.
+
+## Beyond any permitted shed
+
+In `collapse-after-manual-shed`, `large-loss-at-low-voltage` and `large-load-drop-before-loss`, the lowest voltage is under 0.6 pu and machines are slipping before any loss.
+The first grid swings apart in 33 s with no event at all. Every collapse in 670 fresh `relief_second` scenarios was the oracle's too.

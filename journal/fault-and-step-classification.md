@@ -80,4 +80,3 @@ Each has a file in `tests/sim/study/known_failures`.
 - With no meters, a loss just after a bolted fault is sized within about 20% (`loss-after-bolted-fault-is-oversized`).
 - About 1 in 20 losses in or after an oscillation misses the tolerance (`loss-after-oscillation-is-undersized`).
 - A load drop can pass for the return of a small loss in a sag (`small-loss-in-sag-is-not-shed`).
-- Slowly recovering phasors in an oscillation can open feeders (`slow-recovery-in-oscillation`).

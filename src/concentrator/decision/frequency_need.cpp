@@ -273,7 +273,9 @@ double forecast_margin_hz(const DeficitEstimator& estimator, const IncidentDefic
                           double shed_mw, const SystemOptions& options) {
   const FleetTrace& trace = estimator.get_trace();
   const SampleIndex now = estimator.get_newest_index();
-  if (is_voltage_collapsing(estimator, ShedSchedule(options))) {
+  // A loss that has been held has used the time for which the lines can carry it.
+  if (is_voltage_collapsing(estimator, ShedSchedule(options)) ||
+      (!incident.is_clear && estimator.is_voltage_collapsing())) {
     return -get_safety_margin_hz(options);
   }
   // The measured fall lags the newest openings, and holds their phase jumps.

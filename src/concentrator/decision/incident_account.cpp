@@ -23,6 +23,11 @@ constexpr double max_return_ratio = 1.2;
 /// Where buses are not heard, the balance can misjudge line losses by this share of a loss.
 constexpr double max_line_loss_share = 0.1;
 
+// For this long after a clearing, one size in twenty is this many times further off than its
+// standard error implies.
+constexpr int model_swing_count = count_samples(500ms);
+constexpr double failed_replay_ratio = 2;
+
 /// This outlasts the swings between machines.
 constexpr int ramp_window_count = count_samples(1s);
 
@@ -276,6 +281,16 @@ void IncidentAccount::sum_net_deficit(const DeficitEstimator& estimator, std::si
     unread_variance +=
         steps[index].kind == Kind::unread ? std::pow(steps[index].size.sigma_mw, 2) : 0;
   }
+  // A replay that has failed shows only once its error has swung both ways.
+  for (std::size_t index = first_step; index < step_count; ++index) {
+    const PowerStep& step = steps[index];
+    if (step.kind == Kind::cleared && release_indexes_.contains(step.first_index) &&
+        estimator.get_newest_index() - step.last_index < model_swing_count &&
+        estimator.get_context().units.has_models(estimator.get_context().history.back())) {
+      tally.trip_variance +=
+          (std::pow(failed_replay_ratio, 2) - 1) * std::pow(step.size.sigma_mw, 2);
+    }
+  }
   const double read_offset_mw = sum_offset_mw(later_mw);
   const double read_variance =
       read_offset_mw > 0 ? sum_variance : std::min(sum_variance, tally.step_variance);
@@ -303,9 +318,9 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
     for (; trip != estimator.get_trips().end() && trip->index <= onset; ++trip) {
       const double inertia = estimator.get_swing_model().get_inertia(now);
       if (!trip->is_certain &&
-          ((now - trip->index >= ShedSchedule::lasting_loss_count &&
-            estimator.has_frequency_fallen(trip->before_index, trip->output.mean_mw)) ||
-           is_frequency_urgent(estimator.get_trace(), schedule_, trip->output.mean_mw / inertia))) {
+          may_release_trip(estimator, *trip,
+                           is_frequency_urgent(estimator.get_trace(), schedule_,
+                                               trip->output.mean_mw / inertia))) {
         release_indexes_.emplace(trip->index, now);
       }
       if (!trip->is_certain && !release_indexes_.contains(trip->index)) {

@@ -17,6 +17,7 @@ constexpr double oscillation_log_odds = 8;
 // Standard errors, each as a share of the quantity that it names.
 constexpr double meter_noise_share = 0.005;
 constexpr double line_loss_error_share = 0.4;  // R/X is between 0.05 and 0.25.
+constexpr double single_line_error_share = 0.2;
 constexpr double governor_error_share = 0.1;
 // What the coefficients leave of a unit's swing: gain and timing for a meter; its own reactance for
 // a model; and for a model at a bus with no reading, the interpolation too.
@@ -286,6 +287,22 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
   if (remainder_count > 0) {
     result.fit = fit_levels(equations, jumps, oscillation_);
     result.fit.log_likelihood -= remainder_log_odds * remainder_count;
+  }
+  // One coefficient fits the losses of all lines, and not those of the few that a source has
+  // loaded.
+  for (Eigen::Index index = 0; index < std::ssize(jumps); ++index) {
+    const PowerStep& step = steps[first_step + index];
+    if (step.likely_bus && !step.has_trip && step.before_index >= first &&
+        step.last_index < newest) {
+      const auto get_losses_mw = [&](SampleIndex sample) {
+        return equations[sample - first].terms_mw[BalanceEquation::line_loss] /
+               line_loss_error_share;
+      };
+      result.fit.covariance(index, index) +=
+          std::pow(single_line_error_share *
+                       (get_losses_mw(step.before_index) - get_losses_mw(step.last_index + 1)),
+                   2);
+    }
   }
   problem_ = {first, first_step, std::move(equations), std::move(jumps)};
   return result;

@@ -193,7 +193,7 @@ bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw)
   }
   const double elapsed_s =
       std::min(to_seconds((now - before_index - 2) * sample_period), max_fall_time_s);
-  return elapsed_s > 0 && (std::min(measure_deviation_hz(before_index), schedule_.surplus_hz / 2) -
+  return elapsed_s > 0 && (std::min(measure_deviation_hz(before_index), 0.0) -
                            get_trace().get_sustained_deviation_hz()) *
                                   inertia >
                               min_fall_share * mw * elapsed_s;

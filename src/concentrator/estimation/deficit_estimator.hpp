@@ -65,7 +65,7 @@ class DeficitEstimator {
   /// Whether it still falls as such a loss makes it.
   bool is_frequency_falling(double mw) const;
 
-  /// Whether some bus's voltage is low and slides further, with no fault.
+  /// Whether some bus's voltage is low and slides further, with no jump.
   bool is_voltage_collapsing() const;
 
   /// Whether some voltage is still further below its value before `step` than a loss leaves it.

@@ -280,7 +280,6 @@ void DeficitEstimator::merge_unresolved_steps() {
     const PowerStep& earlier = steps_[index - 1];
     PowerStep& later = steps_[index];
     if (is_unresolved(earlier) && is_unresolved(later) &&
-        later.before_index - earlier.last_index < ShedSchedule::max_fault_count &&
         get_newest_index() - later.last_index > ShedSchedule::max_fault_count &&
         sum_steps(index - 1, index + 1).sigma_mw <
             std::max(earlier.size.sigma_mw, later.size.sigma_mw)) {
@@ -306,8 +305,11 @@ bool DeficitEstimator::is_voltage_collapsing() const {
   const BalanceHistory& history = recorder_.get_history();
   const SampleIndex first = history.back().index - schedule_.jump_count;
   Eigen::Index bus = 0;
-  return (steps_.empty() || steps_.back().last_index < first) &&
-         history.back().voltages_pu.minCoeff(&bus) < collapsing_voltage_pu &&
+  // A trip in the slide passes for a fault, whose own voltages are steady after its onset.
+  const SampleIndex jump_end = steps_.empty()  ? 0
+                               : is_in_fault() ? steps_.back().first_index + schedule_.jump_count
+                                               : steps_.back().last_index;
+  return jump_end < first && history.back().voltages_pu.minCoeff(&bus) < collapsing_voltage_pu &&
          compute_phasor_changes(history, first, history.back().index)[bus].real() < -min_dip_pu / 2;
 }
 

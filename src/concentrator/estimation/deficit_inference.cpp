@@ -72,10 +72,12 @@ void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& resi
     for (auto sample = history.end() - count; sample != history.end(); ++sample) {
       response_mw += sample->units[unit].get_model_mw() / static_cast<double>(count);
     }
-    // Load that has dropped at the bus, and returns, lowers the export too.
+    // Load that has dropped in the zone, and returns, lowers the export too.
     double dropped_mw = 0;
     for (const PowerStep& earlier : steps_) {
-      if (&earlier != &step && std::ranges::count(earlier.zone, to_index(bus)) > 0) {
+      if (&earlier != &step && std::ranges::any_of(earlier.zone, [&](std::size_t other) {
+            return residuals.zones[other] == residuals.zones[to_index(bus)];
+          })) {
         dropped_mw = std::max(0.0, dropped_mw - earlier.size.mean_mw);
       }
     }
@@ -243,6 +245,7 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
       certain_mask |= bit;
     }
   }
+  step.trip_log_odds = best.log_odds - get_score(0).log_odds;
   assume_trips(step, mask);
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
     if (const auto trip = find_trip(step.candidates[index]); trip != trips_.end()) {

@@ -204,6 +204,8 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
                      ? estimate_site_mw(recorder_.get_context(), step, bus,
                                         is_located ? size_mw : flow_mw, other_supply_mw)
                      : 0;
+  step.source =
+      is_source ? test_source_flows(recorder_.get_context(), step, bus) : SourceEvidence::unknown;
   step.may_return = find_lowest_voltage_pu(recorder_.get_history(), step) < fault_voltage_ratio;
 }
 

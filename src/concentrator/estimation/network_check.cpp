@@ -43,6 +43,12 @@ constexpr double site_error_share = 0.05;
 /// The standard deviation of the share of the other sources that loads a lost one's lines.
 constexpr double site_share_sigma = 0.5;
 
+/// The standard error of the flows that a source has driven, from the lines and other sources.
+constexpr double source_flow_error_share = 0.2;
+
+/// A real loss passes for a fault about once in 700.
+constexpr double absence_sigmas = 3;
+
 /// Each end of an open line shows at least this share of the flow that the model gives it.
 constexpr double min_open_line_share = 0.7;
 
@@ -140,6 +146,20 @@ Eigen::VectorXd mask_modelled_buses(const BalanceContext& context) {
   return mask;
 }
 
+/// By bus: the Mvar of `step` that a source of `mw` at `bus` before it leaves unexplained. It omits
+/// `bus`, at which an error of R/X leaves Mvar.
+Eigen::VectorXd compute_remote_mvar(const BalanceContext& context, const PowerStep& step,
+                                    Eigen::Index bus, double mw) {
+  Eigen::VectorXd mask = mask_modelled_buses(context);
+  mask[bus] = 0;
+  return compute_residuals(context, step.before_index, step.last_index + 1,
+                           context.history.back().index,
+                           mw * Eigen::VectorXd::Unit(mask.size(), bus))
+      .value()
+      .drawn_mva.imag()
+      .cwiseProduct(mask);
+}
+
 }  // namespace
 
 Eigen::VectorXcd compute_phasor_changes(const BalanceHistory& history, SampleIndex from,
@@ -235,23 +255,30 @@ std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, Sam
 
 double estimate_site_mw(const BalanceContext& context, const PowerStep& step, Eigen::Index bus,
                         double mw, double other_mw) {
-  Eigen::VectorXd mask = mask_modelled_buses(context);
-  // An error of R/X leaves Mvar at the bus itself.
-  mask[bus] = 0;
-  const auto compute_drawn_mvar = [&](double site_mw) -> Eigen::VectorXd {
-    return compute_residuals(context, step.before_index, step.last_index + 1,
-                             context.history.back().index,
-                             (mw + site_mw) * Eigen::VectorXd::Unit(mask.size(), bus))
-        .value()
-        .drawn_mva.imag()
-        .cwiseProduct(mask);
-  };
-  const Eigen::VectorXd drawn_mvar = compute_drawn_mvar(0);
-  const Eigen::VectorXd effect_mvar = compute_drawn_mvar(other_mw) - drawn_mvar;
+  const Eigen::VectorXd drawn_mvar = compute_remote_mvar(context, step, bus, mw);
+  const Eigen::VectorXd effect_mvar =
+      compute_remote_mvar(context, step, bus, mw + other_mw) - drawn_mvar;
   const double prior_weight = std::pow(site_error_share * mw / site_share_sigma, 2);
   return other_mw *
          std::clamp(-drawn_mvar.dot(effect_mvar) / (effect_mvar.squaredNorm() + prior_weight), -1.0,
                     1.0);
+}
+
+SourceEvidence test_source_flows(const BalanceContext& context, const PowerStep& step,
+                                 Eigen::Index bus) {
+  const Eigen::VectorXd drawn_mvar = compute_remote_mvar(context, step, bus, 0);
+  const Eigen::VectorXd effect_mvar =
+      compute_remote_mvar(context, step, bus, step.size.mean_mw) - drawn_mvar;
+  const double weight = effect_mvar.squaredNorm() + 1e-9;
+  const double share = -drawn_mvar.dot(effect_mvar) / weight;
+  const double variance = (drawn_mvar + share * effect_mvar).array().square().mean() / weight;
+  // The share is 1 for a lost source and 0 for a fault.
+  if (share > 0.5 + std::sqrt(variance)) {
+    return SourceEvidence::present;
+  }
+  return share < 1 - absence_sigmas * std::hypot(std::sqrt(variance), source_flow_error_share)
+             ? SourceEvidence::absent
+             : SourceEvidence::unknown;
 }
 
 double measure_slip_hz(const BalanceContext& context, SampleIndex before) {

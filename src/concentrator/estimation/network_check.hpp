@@ -37,6 +37,11 @@ std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, Sam
 double estimate_site_mw(const BalanceContext& context, const PowerStep& step, Eigen::Index bus,
                         double mw, double other_mw);
 
+/// A source drives flows away from its bus, so its loss lowers the lines' Mvar losses where a fault
+/// or a load would raise them. Returns what those show of `step` at `bus`.
+SourceEvidence test_source_flows(const BalanceContext& context, const PowerStep& step,
+                                 Eigen::Index bus);
+
 /// How much the speed of the modelled rotors has risen over the frequency of their buses since
 /// sample `before`, as a mean that is weighted by inertia.
 double measure_slip_hz(const BalanceContext& context, SampleIndex before);

@@ -7,6 +7,12 @@
 
 namespace zomara {
 
+/// Primary protection clears 4 faults in 5 within this time.
+inline constexpr int primary_clearing_count = count_samples(150ms);
+
+/// What the flows show of a source of a step's size at its bus.
+enum class SourceEvidence : std::uint8_t { absent, unknown, present };
+
 /// A jump of the power that no unit and no feeder explains.
 struct PowerStep {
   enum class Kind : std::uint8_t {
@@ -34,9 +40,11 @@ struct PowerStep {
   bool has_pickup = false;                ///< The relays' angles show that the rotors took it up.
   bool has_trip = false;                  ///< The trip of an unmetered unit explains it.
   bool has_certain_trip = false;          ///< No fault explains it as well.
+  double trip_log_odds = 0;               ///< Of its trips against none.
   bool is_explained = false;  ///< Its trips, with a source at most, account for it at every bus.
   bool may_be_trip = false;   ///< Its zone has an unmetered unit, which may have just started.
   bool may_return = true;     ///< A fault may have stopped inverters at its bus.
+  SourceEvidence source = SourceEvidence::unknown;
   bool is_gradual = false;  ///< It has no jump of phase, so it is part of a ramp or an oscillation.
   bool has_switched_line = false;  ///< The flows show, or may hide, that a line has switched.
   bool is_refuted = false;  ///< Frequency did not answer it, so it was an error of measurement.

@@ -26,10 +26,24 @@ bool is_step_sized(const HeldStep& held) {
   return held.step->size.sigma_mw < max_error_share * held.mw;
 }
 
+bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip, bool is_urgent) {
+  const SampleIndex now = estimator.get_newest_index();
+  if (now - trip.index >= ShedSchedule::lasting_loss_count &&
+      estimator.has_frequency_fallen(trip.before_index, trip.output.mean_mw)) {
+    return true;
+  }
+  const auto step = std::ranges::find(estimator.get_steps(), trip.index, &PowerStep::first_index);
+  // A resistive fault makes frequency urgent too, and leaves the playback wrong by a unit's output.
+  return is_urgent && step != estimator.get_steps().end() &&
+         step->trip_log_odds >
+             (step->follows_fault ? certain_fault_log_odds : certain_trip_log_odds);
+}
+
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
                       const HeldStep& held, const HeldTotal& total) {
   const PowerStep& step = *held.step;
-  const SampleIndex age = estimator.get_newest_index() - step.first_index;
+  const SampleIndex newest = estimator.get_newest_index();
+  const SampleIndex age = newest - step.first_index;
   const double prompt_mw =
       ShedSchedule::undersized_share * schedule.get_standalone_mw(estimator.get_header().load_mw());
   const bool is_large = held.mw > prompt_mw;
@@ -86,10 +100,10 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   }
   if (step.follows_fault || held.is_remainder) {
     // What remains of a loss is no switching, and is shed once a feeder can resolve it.
-    const bool remains_of_loss = (!step.zone.empty() || is_sized) &&
-                                 held.mw > remainder_sigmas * sum_since(estimator, step).sigma_mw &&
-                                 step.size.mean_mw > two_switchings_mw &&
-                                 held.mw > estimator.get_resolution_mw() / 2;
+    const bool remains_of_loss =
+        (!step.zone.empty() || is_step_sized({&step, step.size.mean_mw})) &&
+        held.mw > remainder_sigmas * sum_since(estimator, step).sigma_mw &&
+        step.size.mean_mw > two_switchings_mw && held.mw > estimator.get_resolution_mw() / 2;
     return has_fallen && (outlasts_return ? exceeds_two_switchings || remains_of_loss ||
                                                 (exceeds_switching && total.is_low)
                                           : is_located && is_large && is_sized && !step.may_return);
@@ -97,7 +111,12 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   if (step.kind == PowerStep::Kind::gap) {
     return exceeds_switching && has_fallen && is_sized;
   }
-  if (step.has_pickup && is_large &&
+  // Unless the flows show its source, it may be a resistive fault. Most of those clear early.
+  const bool is_source = step.source == SourceEvidence::present ||
+                         (step.source == SourceEvidence::unknown &&
+                          newest - step.last_index >= primary_clearing_count &&
+                          estimator.get_steps().back().last_index < newest);
+  if (step.has_pickup && is_large && is_source &&
       (is_located || (age >= schedule.confirmation_count && !step.may_return))) {
     return true;
   }

@@ -22,6 +22,10 @@ struct HeldTotal {
 /// Whether no error of the playback can be as large as `held`.
 bool is_step_sized(const HeldStep& held);
 
+/// Whether frequency shows `trip`, which the flows leave in doubt. `is_urgent` is as in
+/// `HeldTotal`.
+bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip, bool is_urgent);
+
 /// Whether `held` may be shed now: no fault, switching or oscillation explains it, and it is not
 /// generation that may still return.
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,

@@ -33,14 +33,11 @@ constexpr double max_unexplained_share = 0.3;
 /// A newest sample with a larger innovation may hold the start of a clearing.
 constexpr double max_newest_sigmas = 2;
 
-// Once primary protection would have cleared a fault, which it does for 4 in 5, a trip is certain
-// by its size unless its zone contradicts it.
-constexpr int primary_clearing_count = count_samples(150ms);
+/// Once primary protection would have cleared a fault, a trip is certain by its size unless its
+/// zone contradicts it.
 constexpr double min_zone_log_odds = -0.5;
 
-// After a fault, whose swings imitate more, a trip needs these odds from all the evidence, and this
-// long for a running machine to swing.
-constexpr double certain_fault_log_odds = 8;
+/// After a fault, a running machine needs this long to swing.
 constexpr int min_fault_age = count_samples(120ms);
 
 // A wrong shed of this share of the load collapses the grid. The odds of so large a trip usually

@@ -15,6 +15,9 @@ inline constexpr double min_trip_share = 0.55;
 /// Under 1 in 10 of the faults that imitate the size of a trip get so far.
 inline constexpr double certain_trip_log_odds = 3;
 
+/// After a fault, whose swings imitate more, a trip needs these odds from all the evidence.
+inline constexpr double certain_fault_log_odds = 8;
+
 /// What the fits give while one set of trips is assumed. The step's size is what they leave.
 struct TripEvidence {
   SampleIndex age = 0;  ///< The number of samples after the jump.
