@@ -18,8 +18,8 @@ constexpr double summary_share = 0.7;
 /// messages. A standby has few of those.
 constexpr std::array sender_shares = {0.85, 0.75, 0.9};
 
-/// A relay turns to the other concentrator whenever its requests go unanswered, so a standby that
-/// is asked for this long knows that the primary has no model.
+/// A relay turns to the other concentrator whenever an answer is slow. Two senders would overfill
+/// the link, so a standby waits until the relay has lacked one chunk for this long.
 constexpr Duration model_takeover_time = 5s;
 constexpr Duration max_request_gap = 2500ms;
 
@@ -96,14 +96,19 @@ bool DownlinkScheduler::admit_summary(GridTime now, const SummaryFacts& summary,
   return true;
 }
 
-bool DownlinkScheduler::admit_chunk(GridTime now, Downlink& link) {
+bool DownlinkScheduler::admit_chunk(GridTime now, std::uint32_t chunk_index, Downlink& link) {
   if (link.role != SenderRole::standby) {
     return true;
   }
-  if (now - std::exchange(link.last_chunk_time, now) > max_request_gap) {
-    link.first_chunk_time = now;
+  // The chunks of one answer come at one time.
+  if (now != link.last_request_time) {
+    if (chunk_index != link.missing_chunk_index || now - link.last_request_time > max_request_gap) {
+      link.first_request_time = now;
+    }
+    link.missing_chunk_index = chunk_index;
+    link.last_request_time = now;
   }
-  return now - link.first_chunk_time >= model_takeover_time;
+  return now - link.first_request_time >= model_takeover_time;
 }
 
 void DownlinkScheduler::queue_message(GridTime now, const OutgoingMessage& outgoing,
@@ -149,7 +154,8 @@ void DownlinkScheduler::hold_messages(GridTime now, std::size_t first_index, Out
     }
     Downlink& link = links_[to_index(grid_.feeders[outgoing.destination.index].substation)];
     if (!outgoing.message->has_incident_summary()) {
-      if (!outgoing.message->has_model_chunk() || admit_chunk(now, link)) {
+      if (!outgoing.message->has_model_chunk() ||
+          admit_chunk(now, outgoing.message->model_chunk().chunk_index(), link)) {
         queue_message(now, outgoing, link);
       }
       return true;

@@ -49,9 +49,11 @@ class DownlinkScheduler {
     std::int64_t round_issued_ns = 0;
     std::deque<Entry> waiting_entries;  ///< By priority.
     std::deque<Entry> sent_entries;     ///< By time.
-    /// The first and the newest model chunk that a standby was asked for, with no long gap between.
-    GridTime first_chunk_time;
-    GridTime last_chunk_time;
+    /// The first chunk of the newest request to a standby, and since when requests have begun with
+    /// it.
+    std::uint32_t missing_chunk_index = 0;
+    GridTime first_request_time;
+    GridTime last_request_time;
     SenderRole role = SenderRole::primary;
   };
 
@@ -64,7 +66,7 @@ class DownlinkScheduler {
   };
 
   static SummaryFacts describe_summary(const wire::Message& message);
-  static bool admit_chunk(GridTime now, Downlink& link);
+  static bool admit_chunk(GridTime now, std::uint32_t chunk_index, Downlink& link);
   static void queue_message(GridTime now, const OutgoingMessage& outgoing, Downlink& link);
   Duration get_busy_time(std::size_t size, double share) const;
   bool admit_summary(GridTime now, const SummaryFacts& summary, Downlink& link) const;

@@ -103,10 +103,12 @@ TEST_F(DownlinkSchedulerTest, ModelFormsNoQueueAndRepeatedRequestsSendItOnce) {
   EXPECT_LT(max_delay, 35ms);
 }
 
-TEST_F(DownlinkSchedulerTest, StandbySendsAModelOnlyIfTheRelayKeepsAsking) {
+TEST_F(DownlinkSchedulerTest, StandbySendsAModelOnlyIfTheRelayMakesNoProgress) {
   scheduler.set_role(SubstationId{0}, SenderRole::standby);
-  for (int request = 0; request < 5; ++request) {
-    send_message(make_chunk());
+  for (int request = 0; request < 15; ++request) {
+    const auto chunk = make_chunk();
+    chunk->mutable_model_chunk()->set_chunk_index(std::max(10 - request, 0));
+    send_message(chunk);
     run_for(1s);
   }
   EXPECT_THAT(sent_bodies, IsEmpty());
