@@ -102,6 +102,7 @@ void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& defi
 std::optional<GridSplit> IslandMonitor::add_frame(const GridFrame& frame,
                                                   const ReportedLines& reported_lines) {
   const GridFrame own_frame = grid_.restrict_frame(frame);
+  frame_index_ = frame.buses.index;
   estimator_.add_frame(own_frame);
   batteries_.add_frame(own_frame, estimator_);
   generation_.add_frame(estimator_);
@@ -175,6 +176,9 @@ wire::IncidentSummary IslandMonitor::make_summary() const {
   wire::IncidentSummary summary = summary_;
   summary.set_deviation_hz(
       std::fmin(estimator_.get_trace().get_lowest_deviation_hz(), excluded_deviation_hz_));
+  if (frame_index_ - estimator_.get_newest_index() > ShedSchedule::max_fault_count) {
+    summary.set_deviation_hz(NAN);
+  }
   return summary;
 }
 

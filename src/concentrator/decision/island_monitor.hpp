@@ -67,6 +67,7 @@ class IslandMonitor {
   GenerationCut generation_;
   CutPlanner planner_;
   wire::IncidentSummary summary_;
+  SampleIndex frame_index_ = 0;  ///< The estimator skips a frame with too few readings.
   float excluded_deviation_hz_ = NAN;
 };
 

@@ -73,6 +73,21 @@ class LevelReader {
 
 }  // namespace
 
+bool describes_island(const Trace& trace, const wire::IncidentSummary& summary, bool is_unheard,
+                      const SystemOptions& options) {
+  if (std::isnan(summary.deviation_hz())) {
+    return false;
+  }
+  if (!is_unheard) {
+    return true;
+  }
+  const ShedSchedule schedule(options);
+  const std::optional<double> level_hz =
+      LevelReader(trace, schedule).find_level_hz(trace.get_newest_index());
+  // The summary has the lowest buses, and a swing takes no other this far below them.
+  return level_hz.value_or(0) > summary.deviation_hz() - schedule.hold_fall_hz / 2;
+}
+
 bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
                    const SystemOptions& options) {
   const ShedSchedule schedule(options);

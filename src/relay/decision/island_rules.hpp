@@ -6,6 +6,12 @@
 
 namespace zomara {
 
+/// Whether the frequency of `summary` can be that of the relay's island. A relay that `is_unheard`
+/// by the concentrators believes its own `trace` instead, or they would block it in an island that
+/// they cannot see.
+bool describes_island(const Trace& trace, const wire::IncidentSummary& summary, bool is_unheard,
+                      const SystemOptions& options);
+
 /// Whether a relay's own `trace` shows that its island has a surplus, so that the round of
 /// `summary` is for another island, which the concentrators have not found yet. A relay must not
 /// follow such a round.

@@ -185,7 +185,10 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
     return position && position->is_shadowed;
   };
   // No round counts a shadowed relay, so with none it decides alone.
-  if (status.is_timely && (status.has_live_round || !is_shadowed())) {
+  if (status.is_timely && (status.has_live_round || !is_shadowed()) &&
+      describes_island(state.disturbances.get_trace(), summary,
+                       state.tables.get_newest().row.state() == wire::FEEDER_SILENT,
+                       state.settings.options)) {
     state.stage_blocking.add_report(now.grid, concentrator, summary.deviation_hz());
     state.connection.record_summary(now.grid, summary.deviation_hz());
   }

@@ -33,6 +33,18 @@ class SurplusRuleTest : public testing::Test {
   double deviation_hz = 0;
 };
 
+TEST_F(SurplusRuleTest, OnlyAnUnheardRelayBelievesItsOwnFallOverASummary) {
+  wire::IncidentSummary summary;
+  EXPECT_TRUE(describes_island(trace, summary, true, {}));
+  append_ramp(1s, -0.5);
+  EXPECT_FALSE(describes_island(trace, summary, true, {}));
+  EXPECT_TRUE(describes_island(trace, summary, false, {}));
+  summary.set_deviation_hz(-0.4F);
+  EXPECT_TRUE(describes_island(trace, summary, true, {}));
+  summary.set_deviation_hz(NAN);
+  EXPECT_FALSE(describes_island(trace, summary, false, {}));
+}
+
 TEST_F(SurplusRuleTest, RefusesWhileHighAndRisingAndAnotherBusIsLow) {
   append_jump(0.5);
   append_ramp(300ms, 0.6);
