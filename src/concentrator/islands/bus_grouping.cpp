@@ -7,9 +7,6 @@
 namespace zomara {
 namespace {
 
-/// Each costs a balance of the grid. These have the largest machines.
-constexpr std::size_t max_region_count = 3;
-
 std::vector<bool> list_machine_buses(const BalanceContext& context) {
   const Grid& grid = context.grid;
   std::vector<bool> has_machine(grid.buses.size());
@@ -72,36 +69,6 @@ Sides group_by_machines(const BalanceContext& context, std::span<const Line* con
     }
   }
   return list_sides(context, groups);
-}
-
-std::vector<Sides> list_silent_regions(const BalanceContext& context,
-                                       std::span<const Line* const> lines,
-                                       const std::vector<bool>& is_measured) {
-  boost::disjoint_sets_with_storage<> groups(is_measured.size());
-  for (const Line* line : lines) {
-    if (!is_measured[to_index(line->from_bus)] && !is_measured[to_index(line->to_bus)]) {
-      groups.union_set<std::size_t>(to_index(line->from_bus), to_index(line->to_bus));
-    }
-  }
-  std::map<std::size_t, double> ratings_mva;  // By group.
-  for (std::size_t unit = 0; unit < context.grid.units.size(); ++unit) {
-    if (const Unit& data = context.grid.units[unit];
-        data.is_synchronous() && !is_measured[to_index(data.bus)] &&
-        context.units.is_online(unit, context.history.back().index)) {
-      ratings_mva[groups.find_set<std::size_t>(to_index(data.bus))] += data.rating_mva;
-    }
-  }
-  std::vector<Sides> regions;
-  while (!ratings_mva.empty() && regions.size() < max_region_count) {
-    const auto largest =
-        std::ranges::max_element(ratings_mva, {}, [](const auto& item) { return item.second; });
-    Sides& sides = regions.emplace_back();
-    for (std::size_t bus = 0; bus < is_measured.size(); ++bus) {
-      sides.push_back(groups.find_set(bus) == largest->first ? 1 : 0);
-    }
-    ratings_mva.erase(largest);
-  }
-  return regions;
 }
 
 void assign_unmeasured_buses(const BalanceContext& context, const BalanceSample& reference,

@@ -16,11 +16,6 @@ Sides group_by_machines(const BalanceContext& context, std::span<const Line* con
 /// Side 0 is the connected part of `closed_lines` that has the first machine.
 Sides group_by_connection(const BalanceContext& context, std::span<const Line* const> closed_lines);
 
-/// Each connected region of unmeasured buses that has a machine, as side 1, against the rest.
-std::vector<Sides> list_silent_regions(const BalanceContext& context,
-                                       std::span<const Line* const> lines,
-                                       const std::vector<bool>& is_measured);
-
 /// A bus with no reading may be on either side of an open line, and only its power shows which.
 /// `reference` is a sample from before the disturbance.
 void assign_unmeasured_buses(const BalanceContext& context, const BalanceSample& reference,

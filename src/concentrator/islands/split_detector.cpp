@@ -17,11 +17,6 @@ constexpr double min_susceptance_share = 0.6;
 /// A side that has split off exchanges less than this share of what it did, besides the error.
 constexpr double max_exchange_share = 0.3;
 
-/// With no slip to see, the exchange must stay under this share for a third of the fastest swing.
-constexpr double max_silent_exchange_share = 0.1;
-constexpr int silent_count = count_samples(240ms);
-static_assert(silent_count <= slip_counts.back());
-
 constexpr double error_sigmas = 3;
 
 /// A bus has no supply below this voltage, once that has lasted longer than main protection takes.
@@ -92,7 +87,6 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
   const BalanceContext context = estimator.get_context();
   const BusFrame& buses = frame.buses;
   Reading& reading = readings_.emplace_back(Reading{buses.index, buses.deviations_hz});
-  is_heard_ = frame.is_heard;
   dead_counts_.resize(buses.deviations_hz.size());
   for (std::size_t bus = 0; bus < dead_counts_.size(); ++bus) {
     reading.is_measured.push_back(!std::isnan(buses.deviations_hz[bus]));
@@ -120,42 +114,7 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
     split =
         split ? split : confirm_slip(estimator, lines, group_by_slip(context, lines, count), count);
   }
-  split = split ? split : find_dead_buses(estimator);
-  return split ? split : find_silent_island(estimator, lines);
-}
-
-/// A storm can take an island's links with its lines. No slip shows then, but the rest of the grid
-/// exchanges nothing with it while frequency moves. Machines that were still connected would
-/// answer.
-std::optional<SplitFinding> SplitDetector::find_silent_island(
-    const DeficitEstimator& estimator, std::span<const Line* const> lines) const {
-  const BalanceContext context = estimator.get_context();
-  const BalanceHistory& history = context.history;
-  const SampleIndex onset_index = history.back().index - silent_count;
-  const double fall_hz_per_s = estimator.get_trace()
-                                   .get_means()
-                                   .find_fall_hz_per_s(onset_index, history.back().index)
-                                   .value_or(0);
-  const double moved_mw = fall_hz_per_s * estimator.get_swing_model().get_inertia(onset_index);
-  if (std::abs(moved_mw) < ShedSchedule::min_loss_mw || estimator.is_in_fault() ||
-      std::ranges::count(is_heard_, false) == 0) {
-    return std::nullopt;
-  }
-  for (const Sides& sides : list_silent_regions(context, lines, is_heard_)) {
-    const IslandBalance balance(context, sides, get_reference(history));
-    const PowerEstimate imbalance = balance.estimate_imbalances(onset_index)[0];
-    const auto is_isolated = [&](const BalanceSample& sample) {
-      const PowerEstimate exported = balance.measure_exports(sample)[0];
-      return has_exchange_ended(exported, imbalance) &&
-             std::abs(exported.mean_mw) <
-                 max_silent_exchange_share * std::abs(imbalance.mean_mw) + 2 * exported.sigma_mw;
-    };
-    if (moved_mw / imbalance.mean_mw > 0.5 && find_machines(context, sides)[0] &&
-        std::all_of(history.end() - silent_count, history.end(), is_isolated)) {
-      return SplitFinding{sides, 0, onset_index};
-    }
-  }
-  return std::nullopt;
+  return split ? split : find_dead_buses(estimator);
 }
 
 /// A position is one input. The second is that a side's exchange or voltage has just gone.

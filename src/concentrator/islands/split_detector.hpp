@@ -37,15 +37,12 @@ class SplitDetector {
                                            std::span<const Line* const> lines, const Sides& sides,
                                            int count) const;
   std::optional<SplitFinding> find_dead_buses(const DeficitEstimator& estimator) const;
-  std::optional<SplitFinding> find_silent_island(const DeficitEstimator& estimator,
-                                                 std::span<const Line* const> lines) const;
   double compute_slip_mw(const Line& line, const BalanceSample& sample, int count) const;
   SampleIndex find_onset(const Line& line) const;
 
   int jump_count_;
   double undervoltage_pu_;
   std::deque<Reading> readings_;
-  std::vector<bool> is_heard_;    ///< By bus, in the newest frame.
   std::vector<int> dead_counts_;  ///< By bus: the samples for which its relays have had no voltage.
 };
 
