@@ -220,6 +220,10 @@ class NeedMeasurement {
 
   /// How much more can open within the tolerance.
   double compute_spare_mw() const {
+    // An island with a surplus has no tolerance.
+    if (is_shedding() && incident_.released_mw <= 0) {
+      return 0;
+    }
     // Any amount up to a loss that has returned is right, and a small one damps the swing.
     double limit_mw = std::min(incident_.unreleased.mw / 2, 2 * estimator_.get_resolution_mw());
     if (is_shedding()) {
@@ -234,7 +238,23 @@ class NeedMeasurement {
                                 sum_unseen_mw(swing_window_count) - incident_.returned_mw;
       limit_mw = std::max(limit_mw, add_tolerance((1 - remainder_error_share) * deficit_mw));
     }
-    return limit_mw - shed_.mw;
+    // Half of the smallest tolerance is left for the last feeder, which may be smaller.
+    const double feeders_mw =
+        is_shedding() ? sum_next_feeders_mw(limit_mw + max_excess_mw / 2 - shed_.mw) : 0;
+    return feeders_mw > 0 ? std::max(limit_mw - shed_.mw, feeders_mw) : limit_mw - shed_.mw;
+  }
+
+  /// The load of as many of the next ranks as fit in `limit_mw`.
+  double sum_next_feeders_mw(double limit_mw) const {
+    double mw = 0;
+    for (const LedgerEntry& entry : shed_.entries) {
+      const double load_mw = entry.state == FeederState::available ? entry.load_mw : 0;
+      if (mw + load_mw > limit_mw) {
+        break;
+      }
+      mw += load_mw;
+    }
+    return mw;
   }
 
   bool is_shedding() const { return incident_.phase == IncidentDeficit::Phase::shedding; }

@@ -10,6 +10,14 @@ namespace {
 constexpr int step_count = 5;
 constexpr double step_s = to_seconds(step_count * sample_period);
 
+/// A shed has raised frequency to its crest by then.
+constexpr int overshoot_count = count_samples(3s);
+
+/// A shed raises the trough and the crest about alike, so with this weight the crest decides. The
+/// rest of the range up to `maximum_hz` allows for the error of the forecast.
+constexpr double peak_weight = 3;
+constexpr double max_peak_share = 0.8;
+
 /// Grid codes allow a governor deadband of 10 to 20 mHz.
 constexpr double deadband_hz = 0.015;
 
@@ -93,14 +101,20 @@ double SwingModel::predict_minimum_hz(std::vector<Governor> governors, SampleInd
                                       SampleIndex later_index) const {
   const double inertia = get_inertia(now);
   double minimum_hz = std::numeric_limits<double>::max();
-  for (SampleIndex index = now; index < std::max(goal.deadline + step_count, goal.horizon);
+  double peak_hz = 0;
+  const SampleIndex end = std::max(goal.deadline + step_count, goal.horizon);
+  for (SampleIndex index = now; index < std::max(end, goal.deadline + overshoot_count);
        index += step_count) {
     deviation_hz += step_s / inertia *
                     (advance_governors(governors, index, deviation_hz) - imbalance_mw +
                      (index < later_index ? 0 : later_mw) - get_damping_mw_per_hz() * deviation_hz);
-    minimum_hz = index < goal.deadline ? minimum_hz : std::min(minimum_hz, deviation_hz);
+    minimum_hz =
+        index < goal.deadline || index >= end ? minimum_hz : std::min(minimum_hz, deviation_hz);
+    peak_hz = std::max(peak_hz, deviation_hz);
   }
-  return minimum_hz;
+  // On a small island, one feeder can take the swing back past the maximum.
+  return minimum_hz - peak_weight * std::max(0.0, peak_hz - max_peak_share * (options_.maximum_hz -
+                                                                              options_.nominal_hz));
 }
 
 double SwingModel::compute_recovery_mw(const Trace& trace, SampleIndex first,

@@ -65,6 +65,7 @@ class SwingModel {
                                   double deviation_hz);
   static std::vector<float> replay_trace(std::vector<Governor>& governors, const Trace& trace);
   double get_damping_mw_per_hz() const { return load_mw_ / options_.nominal_hz; }
+  /// The lowest frequency of `goal`, less any excess of the highest over its limit.
   double predict_minimum_hz(std::vector<Governor> governors, SampleIndex now, double deviation_hz,
                             double imbalance_mw, const RecoveryGoal& goal, double later_mw,
                             SampleIndex later_index) const;
