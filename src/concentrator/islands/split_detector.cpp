@@ -97,8 +97,9 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
   if (std::ssize(readings_) > reference_count) {
     readings_.pop_front();
   }
-  if (std::min(std::ssize(readings_), std::ssize(context.history)) <= slip_counts.back() ||
-      context.history.back().index != buses.index) {
+  // A grid that is split from the first sample must be found before the estimator rejects one side.
+  const auto sample_count = std::min(std::ssize(readings_), std::ssize(context.history));
+  if (sample_count <= slip_counts.front() || context.history.back().index != buses.index) {
     return std::nullopt;
   }
   const std::vector<const Line*> lines = list_closed_lines(context.grid, open_lines);
@@ -110,6 +111,9 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
   std::optional<SplitFinding> split =
       confirm_reported_split(estimator, reported_sides, reported_lines);
   for (const int count : slip_counts) {
+    if (sample_count <= count) {
+      return split;
+    }
     split = split ? split : confirm_slip(estimator, lines, reported_sides, count);
     split =
         split ? split : confirm_slip(estimator, lines, group_by_slip(context, lines, count), count);

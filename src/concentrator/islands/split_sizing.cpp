@@ -99,6 +99,10 @@ GridSplit size_split(DeficitEstimator& estimator, const SplitFinding& finding, i
   const std::array tripped_mw = balance.sum_tripped_mw(before.index);
   imports[0].mean_mw += tripped_mw[0];
   imports[1].mean_mw += tripped_mw[1];
+  // What a split before the first sample has left shows only in the frequency.
+  if (finding.onset_index <= history.front().index) {
+    imports = {};
+  }
   const std::array imbalances = balance.estimate_imbalances(onset_index);
   return {balance.get_sides(),
           onset_index,
