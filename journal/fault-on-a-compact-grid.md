@@ -14,4 +14,4 @@ Superseded by the [measured decision](measured-decision.md): the code that this 
 
 **A trip inside a fault** was held to 59.3 Hz, and recovered late. The restarted machines drift, so its margin fell from 9 to -2 within
 0.15 s. After several jumps a unit now keeps its highest margin. Test: scenario `small-island-trip-in-fault`.
-Some such trips still recover late (known failure `small-island-recovers-late`).
+Some such trips recovered late, until a recovery shed [counted whole feeders](sizing-and-finding-splits.md).

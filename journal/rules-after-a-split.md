@@ -1,6 +1,6 @@
 # What a relay may take from summaries after a split
 
-The [rounds for each island](rounds-for-each-island.md) supersede these rules, which remain for a split that the concentrators do not find.
+The [rounds for each island](rounds-for-each-island.md) supersede these rules. Only the refusal of rounds [remains](sizing-and-finding-splits.md#the-older-rules).
 
 ## Problem
 

@@ -86,7 +86,7 @@ std::vector<wire::UnitCommand> GenerationCut::plan_commands(const DeficitEstimat
   const SampleIndex slot = (now - split_index_) / readback_count_;
   if (std::exchange(planned_slot_, slot) != slot &&
       std::ranges::any_of(island_.units, &SurplusUnit::may_run_back)) {
-    is_running_back_ |= forecast_peak_hz(island_, options_) > runback_share * range_hz;
+    is_running_back_ |= will_exceed_limit(island_, runback_share * range_hz, options_);
     // The trips of two concentrators would add, so they take turns, and each sees the others'.
     if (is_running_back_ && slot % turn.count == turn.index) {
       select_trips(island_, trip_share * range_hz, options_);

@@ -72,12 +72,12 @@ void share_runback(SurplusIsland& island) {
   }
 }
 
-double forecast_peak_hz(SurplusIsland island, const SystemOptions& options) {
+bool will_exceed_limit(SurplusIsland island, double max_deviation_hz,
+                       const SystemOptions& options) {
   // The command travels, and the breaker opens.
   const double trip_time_s = options.network_delay_s + options.max_breaker_time_s;
   double deviation_hz = island.deviation_hz;
-  double peak_hz = deviation_hz;
-  for (int step = 0; step * step_s < horizon_s; ++step) {
+  for (int step = 0; step * step_s < horizon_s && deviation_hz <= max_deviation_hz; ++step) {
     double surplus_mw = -island.demand_mw * (1 + deviation_hz / options.nominal_hz);
     double energy_mw_s = 1e-3;
     for (SurplusUnit& item : island.units) {
@@ -95,27 +95,27 @@ double forecast_peak_hz(SurplusIsland island, const SystemOptions& options) {
       energy_mw_s += unit.get_kinetic_energy_mw_s();
     }
     deviation_hz += step_s * surplus_mw * options.nominal_hz / (2 * energy_mw_s);
-    peak_hz = std::max(peak_hz, deviation_hz);
     // The first swing is the highest, and a deficit is shed.
     if (surplus_mw < 0 && step * step_s > trip_time_s) {
       break;
     }
   }
-  return peak_hz;
+  return deviation_hz > max_deviation_hz;
 }
 
 void select_trips(SurplusIsland& island, double max_deviation_hz, const SystemOptions& options) {
   if (island.deviation_hz > max_deviation_hz) {
     max_deviation_hz = island.deviation_hz + min_rise_share * max_deviation_hz;
   }
-  const auto forecast_with_trip_hz = [&](std::size_t index) {
+  const auto is_insufficient = [&](std::size_t index) {
     SurplusIsland trial = island;
     trial.units[index].is_tripping = true;
     share_runback(trial);
-    return forecast_peak_hz(std::move(trial), options);
+    return trial.sum_surplus_mw() > 0 &&
+           will_exceed_limit(std::move(trial), max_deviation_hz, options);
   };
   share_runback(island);
-  while (island.sum_surplus_mw() > 0 && forecast_peak_hz(island, options) > max_deviation_hz) {
+  while (island.sum_surplus_mw() > 0 && will_exceed_limit(island, max_deviation_hz, options)) {
     const bool has_spare_machine = std::ranges::count_if(island.units, is_machine) > 1;
     std::vector<std::size_t> candidates;
     for (std::size_t index = 0; index < island.units.size(); ++index) {
@@ -131,13 +131,11 @@ void select_trips(SurplusIsland& island, double max_deviation_hz, const SystemOp
     std::ranges::stable_sort(candidates, {},
                              [&](std::size_t index) { return island.units[index].output_mw; });
     // The smallest unit that suffices or removes the whole surplus, or else the largest.
-    const double surplus_mw = island.sum_surplus_mw();
-    const auto choice =
-        std::partition_point(candidates.begin(), candidates.end() - 1, [&](std::size_t index) {
-          return island.units[index].output_mw < surplus_mw &&
-                 forecast_with_trip_hz(index) > max_deviation_hz;
-        });
-    island.units[*choice].is_tripping = true;
+    const std::size_t choice =
+        is_insufficient(candidates.back())
+            ? candidates.back()
+            : *std::partition_point(candidates.begin(), candidates.end() - 1, is_insufficient);
+    island.units[choice].is_tripping = true;
     share_runback(island);
   }
 }

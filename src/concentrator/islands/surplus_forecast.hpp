@@ -45,8 +45,9 @@ struct SurplusIsland {
 /// together.
 void share_runback(SurplusIsland& island);
 
-/// The highest frequency, less nominal, that the governors, runbacks and trips of `island` allow.
-double forecast_peak_hz(SurplusIsland island, const SystemOptions& options);
+/// Whether frequency will rise more than `max_deviation_hz` above nominal, despite the governors,
+/// runbacks and trips of `island`.
+bool will_exceed_limit(SurplusIsland island, double max_deviation_hz, const SystemOptions& options);
 
 /// Marks the least generation whose trip keeps the peak under `max_deviation_hz`, with the others
 /// running back. One machine always stays.
