@@ -21,9 +21,17 @@
 namespace zomara {
 namespace {
 
-constexpr std::size_t max_host_count = 1000;
+constexpr std::size_t max_host_count = 5000;
 constexpr std::size_t max_account_count = 1000;
 constexpr std::uint32_t max_server_count = 32;
+
+/// For a role with two nodes on a host. Each block of 1,000 hosts has a range of indexes for each
+/// lane. Keys are stored by these indexes, so they must not change.
+std::uint32_t get_lane_node_index(std::uint32_t host_index, std::uint32_t lane) {
+  constexpr std::uint32_t block_size = 1000;
+  return (host_index / block_size * std::uint32_t{lane_count} + lane) * block_size +
+         host_index % block_size;
+}
 
 /// Returns the dotted IPv4 address of `name`, or an empty string.
 std::string resolve_address(const std::string& name) {
@@ -267,7 +275,7 @@ class DeploymentReader {
       const std::size_t clock_node_count = host.has_role(Role::plant) ? 0 : 1;
       const std::size_t node_count = host.needs_samples() ? lane_count : clock_node_count;
       for (std::uint32_t lane = 0; lane < node_count; ++lane) {
-        host.nodes.push_back({Role::bus, lane * std::uint32_t{max_host_count} + host.index});
+        host.nodes.push_back({Role::bus, get_lane_node_index(host.index, lane)});
       }
       // Meters take the last ports, so every other node has the same port with and without them.
       std::stable_partition(host.nodes.begin(), host.nodes.end(),
@@ -316,9 +324,9 @@ class DeploymentReader {
         tables_[index].throw_error("name", error.what());
       }
       const std::uint32_t host_index = deployment_.hosts[index].index;
-      nodes.push_back({Role::devices, host_index});
+      nodes.push_back({Role::devices, get_lane_node_index(host_index, 0)});
       if (deployment_.hosts[index].needs_samples()) {
-        nodes.push_back({Role::devices, std::uint32_t{max_host_count} + host_index});  // A standby.
+        nodes.push_back({Role::devices, get_lane_node_index(host_index, 1)});  // A standby.
       }
     }
     goose_.configure_hosts(host_rows, deployment_);

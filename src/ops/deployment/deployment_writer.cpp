@@ -227,8 +227,10 @@ class DeploymentWriter {
     // there would grow with the square of the fleet.
     const bool lists_all_relays = node.role == Role::concentrator || node.role == Role::plant;
     std::ranges::copy_if(peers_, std::back_inserter(config.peers), [&](const Peer& peer) {
-      const bool is_local_only = peer.id.role == Role::relay ||
-                                 (peer.id.role == Role::meter && node.role != Role::coordinator);
+      const bool is_local_only =
+          peer.id.role == Role::relay ||
+          (peer.id.role == Role::meter && node.role != Role::coordinator) ||
+          ((peer.id.role == Role::bus || peer.id.role == Role::devices) && node.role == Role::bus);
       return lists_all_relays || !is_local_only || peer.host_index == config.self.host_index;
     });
     config.grid_directory = host.directory / "grid";

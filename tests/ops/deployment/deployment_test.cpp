@@ -1,3 +1,5 @@
+#include <set>
+
 #include "common/config/client_config.hpp"
 #include "common/config/fields.hpp"
 #include "common/config/node_config.hpp"
@@ -45,6 +47,25 @@ TEST_F(DeploymentTest, AssignsEveryRelayOnce) {
   EXPECT_EQ(std::ranges::count(deployment.hosts[0].nodes, Role::relay, &NodeId::role), 12);
   EXPECT_EQ(deployment.count_nodes(Role::bus), 4);
   EXPECT_FALSE(deployment.has_fault_injection);
+}
+
+TEST_F(DeploymentTest, EachOf2000HostsHasItsOwnBusNodesAndTheFirstKeepTheirIndexes) {
+  std::string text = "relay_count = 25000\n" + std::string(two_hosts);
+  for (int index = 0; index < 2000; ++index) {
+    text +=
+        fmt::format("[[host]]\nname = \"s{}\"\naddress = \"198.18.{}.{}\"\nroles = [\"relay\"]\n",
+                    index, index / 250, 1 + index % 250);
+  }
+  write_file(directory / "island.toml", text);
+  const Deployment deployment = load_deployment(directory / "island.toml");
+  std::set<NodeId> bus_nodes;
+  for (const HostPlan& host : deployment.hosts) {
+    std::ranges::copy_if(host.nodes, std::inserter(bus_nodes, bus_nodes.end()),
+                         [](NodeId node) { return node.role == Role::bus; });
+  }
+  EXPECT_GT(bus_nodes.size(), 3900);
+  EXPECT_EQ(bus_nodes.size(), deployment.count_nodes(Role::bus));
+  EXPECT_EQ(std::ranges::count(deployment.hosts[1].nodes, NodeId{Role::bus, 1001}), 1);
 }
 
 TEST_F(DeploymentTest, ErrorsNameFileLineAndCause) {
