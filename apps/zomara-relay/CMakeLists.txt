@@ -12,7 +12,7 @@ foreach(name relay_daemon relay relay_log baselines decision local ac supervisio
   target_link_libraries(zomara-relay PRIVATE $<TARGET_FILE:zomara::${name}>)
   add_dependencies(zomara-relay zomara_${name})
 endforeach()
-target_link_libraries(zomara-relay PRIVATE protobuf-lite sodium csv sqlite3)
+target_link_libraries(zomara-relay PRIVATE protobuf-lite sodium csv sqlite3 z)
 # At one fixed address all relays share the processor's branch history, which saves 15% of their
 # time in an incident. The stack and the heap are still randomized.
 target_link_options(zomara-relay PRIVATE -static -Wl,--wrap=dlopen,--gc-sections)

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/protocol/telemetry.pb.h"
+#include "common/protocol/unit_levels.hpp"
 #include "model/signatures/unit_states.hpp"
 
 namespace zomara {
@@ -26,6 +27,19 @@ inline wire::GridModel make_nameplate_model(const Grid& grid,
     model.add_tabled_units(unit);
   }
   return model;
+}
+
+/// What the leader sends with each table of a grid that has more units than a header.
+inline wire::UnitLevels make_unit_levels(const Grid& grid, const wire::UnitTelemetry& telemetry,
+                                         GridTime now) {
+  wire::UnitLevels levels;
+  levels.set_planned_ns(to_nanoseconds(now));
+  for (int unit = 0; unit < telemetry.is_online_size(); ++unit) {
+    levels.add_levels(encode_unit_level(
+        telemetry.is_online(unit) ? std::optional(telemetry.output_mw(unit)) : std::nullopt,
+        grid.units[unit].max_mw));
+  }
+  return levels;
 }
 
 /// The header of a table with one order, planned at `now`.

@@ -12,9 +12,9 @@ namespace zomara {
 
 inline constexpr std::size_t max_feeder_count = 100'000;
 inline constexpr std::size_t max_feeders_per_substation = 64;
-inline constexpr std::size_t max_bus_count = 1'000;
+inline constexpr std::size_t max_bus_count = 5'000;
 inline constexpr std::size_t max_line_count = 10'000;
-inline constexpr std::size_t max_unit_count = 500;
+inline constexpr std::size_t max_unit_count = 640;
 inline constexpr std::size_t max_tabled_unit_count = 64;
 
 /// A node of the electrical network: one row of substations.csv.

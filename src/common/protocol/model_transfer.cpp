@@ -31,22 +31,30 @@ void ChunkedModel::answer_request(NodeId requester, const wire::ModelRequest& re
   }
 }
 
-std::shared_ptr<const wire::Message> ModelAssembler::make_request() const {
+std::shared_ptr<const wire::Message> ModelAssembler::make_request() {
   auto message = std::make_shared<wire::Message>();
   wire::ModelRequest& request = *message->mutable_model_request();
   request.set_hash(hash_);
+  last_requested_index_ = max_chunks_per_request - 1;
   std::size_t missing_count = 0;
   for (std::size_t index = 0; index < chunks_.size(); ++index) {
     if (chunks_[index].empty() && missing_count++ < max_chunks_per_request) {
       request.add_chunk_indexes(index);
+      last_requested_index_ = index;
     }
   }
   return message;
 }
 
+bool ModelAssembler::is_end_of_answer(const wire::ModelChunk& chunk) const {
+  return chunk.hash() == hash_ &&
+         chunk.chunk_index() ==
+             std::min<std::size_t>(last_requested_index_, chunk.chunk_count() - 1);
+}
+
 std::optional<std::string> ModelAssembler::add_chunk(const wire::ModelChunk& chunk) {
   if (chunk.hash() != hash_ || chunk.chunk_count() > max_model_chunk_count ||
-      chunk.chunk_index() >= chunk.chunk_count() || chunk.data().size() > model_chunk_size) {
+      chunk.chunk_index() >= chunk.chunk_count() || chunk.data().size() > max_message_size) {
     return std::nullopt;
   }
   chunks_.resize(chunk.chunk_count());

@@ -77,6 +77,12 @@ void FleetMonitor::set_model(wire::GridModel model) {
   islands_.set_model(std::move(model));
 }
 
+void FleetMonitor::handle_unit_levels(GridTime now, const wire::UnitLevels& levels) {
+  if (levels.planned_ns() <= to_nanoseconds(now + 1s)) {
+    islands_.set_unit_levels(levels);
+  }
+}
+
 void FleetMonitor::handle_slice(GridTime now,
                                 const std::shared_ptr<const wire::TableSlice>& slice) {
   const wire::TableHeader& header = slice->header();

@@ -17,6 +17,7 @@ class FleetMonitor {
 
   /// `model` may be for another revision of the grid, with fewer or more units and buses.
   void set_model(wire::GridModel model);
+  void handle_unit_levels(GridTime now, const wire::UnitLevels& levels);
   void handle_slice(GridTime now, const std::shared_ptr<const wire::TableSlice>& slice);
 
   /// `report` is the newest of a relay of this shard.

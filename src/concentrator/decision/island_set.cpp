@@ -43,11 +43,18 @@ void IslandSet::set_model(wire::GridModel model) {
   }
 }
 
+void IslandSet::set_unit_levels(const wire::UnitLevels& levels) {
+  if (levels.planned_ns() > unit_levels_.planned_ns()) {
+    unit_levels_ = levels;
+  }
+}
+
 void IslandSet::set_header(const wire::TableHeader& header) {
   if (header.orders_size() == 0 || header.planned_ns() <= header_.planned_ns()) {
     return;
   }
   header_ = header;
+  *header_.mutable_unit_levels() = unit_levels_;
   for (const auto& island : monitors_) {
     island->set_header(header_, model_, frames_.empty() ? GridFrame() : frames_.back());
   }

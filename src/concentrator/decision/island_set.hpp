@@ -17,6 +17,9 @@ class IslandSet {
   /// `model` has the units and buses of the grid.
   void set_model(wire::GridModel model);
 
+  /// The newest levels complete each later header.
+  void set_unit_levels(const wire::UnitLevels& levels);
+
   /// Ignores a header that is not the newest.
   void set_header(const wire::TableHeader& header);
 
@@ -53,6 +56,7 @@ class IslandSet {
   SystemOptions options_;
   wire::GridModel model_;
   wire::TableHeader header_;
+  wire::UnitLevels unit_levels_;
   std::deque<GridFrame> frames_;  ///< From which a new island starts its playback.
   LinePositionTable line_positions_;
   Monitors monitors_;

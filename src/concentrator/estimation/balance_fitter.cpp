@@ -174,12 +174,8 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
     injections_mva[source.bus] +=
         sample.index >= source.first && sample.index < source.end ? source.mw : 0;
   }
-  const LineNetwork& network = context.network;
-  Eigen::VectorXd angles_rad = network.solve_angles_rad(injections_mva.real(), sample.loads_mw);
-  const double losses_mw =
-      network.compute_losses_mw(angles_rad, sample.voltages_pu) +
-      network.compute_losses_mw(network.solve_angles_rad(injections_mva.imag(), sample.loads_mw),
-                                sample.voltages_pu);
+  auto [angles_rad, losses_mw] =
+      context.network.solve_flow(injections_mva, sample.loads_mw, sample.voltages_pu);
   // A source at an unknown bus adds to the losses in proportion to that bus's change of angle.
   angles_rad.array() -= angles_rad.mean();
   if (equations_.empty()) {

@@ -55,7 +55,10 @@ BalanceRecorder::BalanceRecorder(const Grid& grid, const SystemOptions& options)
 void BalanceRecorder::set_model(const wire::GridModel& model, const std::vector<bool>& is_online) {
   trace_.set_weights(model, is_online);
   playback_.set_model(model, is_online);
-  network_.emplace(*grid_, model);
+  if (!network_ || !std::ranges::equal(open_lines_, model.open_lines())) {
+    network_.emplace(*grid_, model);
+    open_lines_.assign(model.open_lines().begin(), model.open_lines().end());
+  }
 }
 
 void BalanceRecorder::apply_telemetry(const UnitStates& states) {

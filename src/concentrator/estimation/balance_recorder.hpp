@@ -55,6 +55,7 @@ class BalanceRecorder {
   FleetTrace trace_;
   GridPlayback playback_;
   std::optional<LineNetwork> network_;
+  std::vector<std::uint32_t> open_lines_;  ///< Those that `network_` omits.
   UnitSources units_;
   BalanceHistory history_;
   std::deque<Eigen::VectorXd> sampled_loads_mw_;  ///< By bus, at the newest samples.

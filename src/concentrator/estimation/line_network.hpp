@@ -1,10 +1,10 @@
 #pragma once
 
-#include <Eigen/SparseCholesky>
-#include <memory>
+#include <Eigen/Core>
 #include <span>
 
 #include "common/core/grid.hpp"
+#include "model/ac/sparse_lu.hpp"
 #include "model/signatures/response_model.pb.h"
 
 namespace zomara {
@@ -29,6 +29,15 @@ class LineNetwork {
   double compute_losses_mw(const Eigen::VectorXd& angles_rad,
                            const Eigen::VectorXd& voltages_pu) const;
 
+  struct Flow {
+    Eigen::VectorXd angles_rad;
+    double losses_mw = 0;  ///< Of the flows of MW and of Mvar.
+  };
+
+  /// The two functions above for MW and for Mvar, in one pass over the lines.
+  Flow solve_flow(Eigen::VectorXcd injections_mva, const Eigen::VectorXd& loads_mw,
+                  const Eigen::VectorXd& voltages_pu) const;
+
   /// What each bus sends into its lines, as MW + j Mvar.
   Eigen::VectorXcd compute_exports_mva(const Eigen::VectorXd& angles_rad,
                                        const Eigen::VectorXd& voltages_pu) const;
@@ -36,8 +45,16 @@ class LineNetwork {
   const std::vector<Branch>& get_branches() const { return branches_; }
 
  private:
+  LineNetwork(std::size_t bus_count, const std::vector<LineParameters>& lines);
+
+  template <typename Vector>
+  Vector solve_injections(Vector injections, const Eigen::VectorXd& loads_mw) const;
+  template <typename Vector>
+  double sum_losses_mw(const Vector& angles_rad, const Eigen::VectorXd& voltages_pu) const;
+
   std::vector<Branch> branches_;
-  std::unique_ptr<Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>>> solver_;
+  SparseLu solver_;
+  std::vector<double> factors_;
 };
 
 }  // namespace zomara

@@ -69,6 +69,9 @@ constexpr double max_model_error_share = 0.1;
 /// An innovation of this many standard deviations has half of its weight.
 constexpr double outlier_sigmas = 2;
 
+/// The errors of a zone with up to 11 lines. A larger zone has this many combinations of them.
+constexpr Eigen::Index max_error_count = 24;
+
 /// The noise of the change of the flow on `lines` in one sample, from the samples until `last`.
 /// Third differences remove the swings, and their median removes the jumps.
 double measure_noise_mw(const BalanceHistory& history, SampleIndex last,
@@ -183,7 +186,35 @@ ZoneFit::Zone ZoneFit::read_zone(const Window& window, Eigen::Index unit_bus) co
     }
     zone.points.push_back(std::move(point));
   }
+  reduce_errors(zone.points);
   return zone;
+}
+
+/// Silent substations join into zones with hundreds of lines, and a fit takes time with the square
+/// of their errors. But the lines all follow a few swings, so a few combinations of errors suffice.
+void ZoneFit::reduce_errors(std::vector<Point>& points) {
+  if (points.front().errors_mw.size() <= max_error_count || points.size() < 3) {
+    return;
+  }
+  Eigen::MatrixXd changes_mw(points.front().errors_mw.size(), std::ssize(points) - 2);
+  for (Eigen::Index index = 0; index < changes_mw.cols(); ++index) {
+    const Point* point = &points[index + 1];
+    const bool is_fitted = point[1].sample->index == point->sample->index + 1;
+    changes_mw.col(index) = (is_fitted ? 1.0 : 0.0) * (point[1].errors_mw - point->errors_mw);
+  }
+  // Gram-Schmidt, in which the change that is least explained comes next.
+  Eigen::MatrixXd basis =
+      Eigen::MatrixXd::Zero(changes_mw.rows(), std::min(max_error_count, changes_mw.cols()));
+  const double min_norm_mw = 1e-6 * changes_mw.norm();
+  for (Eigen::Index column = 0, largest = 0;
+       column < basis.cols() && changes_mw.colwise().norm().maxCoeff(&largest) > min_norm_mw;
+       ++column) {
+    basis.col(column) = changes_mw.col(largest).normalized();
+    changes_mw -= basis.col(column) * (basis.col(column).transpose() * changes_mw).eval();
+  }
+  for (Point& point : points) {
+    point.errors_mw = basis.transpose() * point.errors_mw;
+  }
 }
 
 /// A Bayesian regression of the changes from sample to sample on the errors of lines and machines.
@@ -296,10 +327,18 @@ bool ZoneFit::are_in_one_zone(std::size_t first_unit, std::size_t second_unit) c
 double ZoneFit::compute_log_likelihood() const {
   double log_likelihood = 0;
   for (const Zone& zone : zones_) {
-    log_likelihood +=
-        std::max({fit_zone(zone, Defect::none), fit_zone(zone, Defect::excess_error),
-                  fit_zone(zone, Defect::model), fit_zone(zone, Defect::source) - source_log_odds,
-                  fit_zone(zone, Defect::sensor) - sensor_defect_log_odds});
+    std::vector<SampleIndex> trip_indexes;
+    for (const std::size_t unit : zone.units) {
+      trip_indexes.push_back(context_->units.get_trip_index(unit));
+    }
+    const auto [entry, is_new] = zone.log_likelihoods.try_emplace(std::move(trip_indexes));
+    if (is_new) {
+      entry->second =
+          std::max({fit_zone(zone, Defect::none), fit_zone(zone, Defect::excess_error),
+                    fit_zone(zone, Defect::model), fit_zone(zone, Defect::source) - source_log_odds,
+                    fit_zone(zone, Defect::sensor) - sensor_defect_log_odds});
+    }
+    log_likelihood += entry->second;
   }
   return log_likelihood;
 }

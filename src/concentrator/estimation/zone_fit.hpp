@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "concentrator/estimation/bus_residuals.hpp"
 #include "concentrator/estimation/power_step.hpp"
 
@@ -44,6 +46,8 @@ class ZoneFit {
     std::vector<Point> points;  ///< The first is from before the step.
     double noise_mw = 0;
     double mw_per_rad = 0;  ///< Of the lines that leave it.
+    /// The results so far, by the trip index of each of `units`.
+    mutable std::map<std::vector<SampleIndex>, double> log_likelihoods;
   };
 
   /// What may be wrong with the inputs.
@@ -56,6 +60,7 @@ class ZoneFit {
   };
 
   Zone read_zone(const Window& window, Eigen::Index unit_bus) const;
+  static void reduce_errors(std::vector<Point>& points);
   double fit_zone(const Zone& zone, Defect defect) const;
 
   const BalanceContext* context_;

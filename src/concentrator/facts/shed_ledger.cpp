@@ -38,6 +38,8 @@ ShedLedger::ShedLedger(const Grid& grid, const SystemOptions& options)
       feeders_(grid.feeders.size()),
       substations_(grid.substations.size()) {
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
+    feeders_[index].substation = grid.feeders[index].substation;
+    feeders_[index].bus = grid.feeders[index].bus;
     feeders_[index].load_mw = grid.feeders[index].is_retired ? 0 : grid.feeders[index].peak_mw;
   }
 }
@@ -55,6 +57,9 @@ void ShedLedger::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) 
     if (!record.slice || header.planned_ns() > record.slice->header().planned_ns()) {
       record.slice = slice;
       record.row = &row;
+      record.order_rank = read_rank(record, record.order_rank.order_id);
+      record.disarmed_time =
+          row.state() == wire::FEEDER_DISARMED ? to_grid_time(header.planned_ns()) : distant_past;
       const bool is_outdated =
           to_grid_time(header.planned_ns()) < record.correction_time + late_relay_timeout / 2;
       if (!record.opening_index && row.load_mw() != 0 && !is_outdated) {
@@ -181,8 +186,8 @@ void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary,
       continue;
     }
     record.passed_index = record.passed_index.value_or(to_sample_index(now));
-    const FeederState state = classify_closed_feeder(
-        now, record, substations_[to_index(grid_->feeders[index].substation)]);
+    const FeederState state =
+        classify_closed_feeder(now, record, substations_[to_index(record.substation)]);
     if (state != FeederState::stuck && !std::ranges::binary_search(excluded, index)) {
       const GridTime expiry = to_grid_time(round.expiry_ns());
       const bool is_in_round = state == FeederState::opening || state == FeederState::pending;
@@ -193,22 +198,29 @@ void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary,
   }
 }
 
-/// Returns 0 if the order does not arm the feeder.
-std::uint32_t ShedLedger::find_rank(const FeederRecord& record, std::uint64_t order_id) const {
+ShedLedger::OrderRank ShedLedger::read_rank(const FeederRecord& record,
+                                            std::uint64_t order_id) const {
   const std::optional<int> index =
       record.slice ? find_order_index(record.slice->header(), order_id) : std::nullopt;
-  if (!index || (record.row->state() == wire::FEEDER_DISARMED && !record.opening_index &&
-                 record.command_time + late_relay_timeout <
-                     to_grid_time(record.slice->header().planned_ns()))) {
-    return 0;
+  if (!index) {
+    return {order_id};
   }
   const wire::RankPosition& position = record.row->positions(*index);
   // With no armed load to displace, rounds count shadowed relays, and so get their true size.
   const bool has_armed_load = record.slice->header().orders(*index).sheddable_mw() > 0;
-  return position.is_blocked() || (position.is_shadowed() && has_armed_load) ||
-                 position.rank() > feeders_.size()
+  const bool is_armed = !position.is_blocked() && !(position.is_shadowed() && has_armed_load) &&
+                        position.rank() <= feeders_.size();
+  return {order_id, is_armed ? position.rank() : 0};
+}
+
+/// Returns 0 if the order does not arm the feeder.
+std::uint32_t ShedLedger::find_rank(const FeederRecord& record, std::uint64_t order_id) const {
+  if (record.order_rank.order_id != order_id) {
+    record.order_rank = read_rank(record, order_id);
+  }
+  return !record.opening_index && record.command_time + late_relay_timeout < record.disarmed_time
              ? 0
-             : position.rank();
+             : record.order_rank.rank;
 }
 
 FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord& record,
@@ -247,7 +259,7 @@ FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord&
 /// Nearly every breaker obeys, so one whose substation falls silent after a command counts as open.
 std::optional<SampleIndex> ShedLedger::find_opening_index(GridTime now, FeederId feeder) const {
   const FeederRecord& record = feeders_[to_index(feeder)];
-  const SubstationRecord& substation = substations_[to_index((*grid_)[feeder].substation)];
+  const SubstationRecord& substation = substations_[to_index(record.substation)];
   const GridTime deadline = record.command_arrival + opening_time_;
   const bool is_presumed = record.command_time > distant_past && substation.read_time < deadline &&
                            now > deadline && now - substation.arrival_time > report_timeout_;
@@ -256,9 +268,9 @@ std::optional<SampleIndex> ShedLedger::find_opening_index(GridTime now, FeederId
 
 LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank) const {
   const FeederRecord& record = feeders_[to_index(feeder)];
-  const SubstationRecord& substation = substations_[to_index((*grid_)[feeder].substation)];
+  const SubstationRecord& substation = substations_[to_index(record.substation)];
   LedgerEntry entry{.feeder = feeder,
-                    .bus = (*grid_)[feeder].bus,
+                    .bus = record.bus,
                     .rank = rank,
                     .load_mw = record.load_mw,
                     .is_reporting = now - record.report_time <= report_timeout_};
@@ -308,6 +320,10 @@ std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t or
           {.feeder = opening.feeder, .state = FeederState::open, .load_mw = opening.load_mw});
     }
   }
+  // A counting sort. `ends` first counts the entries of each rank, one position later.
+  std::vector<std::pair<FeederId, std::uint32_t>> ranks;
+  ranks.reserve(feeders_.size());
+  std::vector<std::uint32_t> ends(feeders_.size() + 2);
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     const FeederRecord& record = feeders_[index];
     const bool is_switched =
@@ -316,10 +332,16 @@ std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t or
     const std::optional<SampleIndex> opening_index =
         find_opening_index(now, to_id<FeederId>(index));
     if (!is_switched && (opening_index ? *opening_index >= first_index : rank != 0)) {
-      entries.push_back(describe_feeder(now, to_id<FeederId>(index), rank));
+      ranks.emplace_back(to_id<FeederId>(index), rank);
+      ++ends[rank + 1];
     }
   }
-  std::ranges::stable_sort(entries, {}, &LedgerEntry::rank);
+  ends.front() = entries.size();
+  std::partial_sum(ends.begin(), ends.end(), ends.begin());
+  entries.resize(ends.back());
+  for (const auto& [feeder, rank] : ranks) {
+    entries[ends[rank]++] = describe_feeder(now, feeder, rank);
+  }
   return entries;
 }
 

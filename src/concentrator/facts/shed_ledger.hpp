@@ -76,9 +76,19 @@ class ShedLedger {
   SampleIndex get_last_opening_index() const { return last_opening_index_; }
 
  private:
+  /// What a feeder's row says for one order. A copy spares each sample the reading of every slice.
+  struct OrderRank {
+    std::uint64_t order_id = 0;
+    std::uint32_t rank = 0;  ///< 0 if the order does not arm the feeder.
+  };
+
   struct FeederRecord {
     std::shared_ptr<const wire::TableSlice> slice;
     const wire::TableRow* row = nullptr;
+    SubstationId substation{};
+    BusId bus{};
+    mutable OrderRank order_rank;           ///< For the order that was last read.
+    GridTime disarmed_time = distant_past;  ///< When `row` was planned, if it is disarmed.
     float load_mw = 0;
     float measured_mw = 0;                     ///< The last tabled load that was no estimate.
     GridTime report_time = distant_past;       ///< The arrival of its own relay's newest report.
@@ -111,6 +121,7 @@ class ShedLedger {
     double correction_mw = 0;
   };
 
+  OrderRank read_rank(const FeederRecord& record, std::uint64_t order_id) const;
   std::uint32_t find_rank(const FeederRecord& record, std::uint64_t order_id) const;
   FeederState classify_closed_feeder(GridTime now, const FeederRecord& record,
                                      const SubstationRecord& substation) const;

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "common/protocol/unit_levels.hpp"
+
 namespace zomara {
 namespace {
 
@@ -77,6 +79,11 @@ wire::TableHeader IslandGrid::restrict_header(wire::TableHeader header,
       header.set_online_units(header.online_units() & ~(std::uint64_t{1} << index));
       header.set_unit_output_mw(index, 0);
     }
+  }
+  auto& levels = *header.mutable_unit_levels()->mutable_levels();
+  levels.Truncate(std::min<int>(levels.size(), std::ssize(grid_.units)));
+  for (int unit = 0; unit < levels.size(); ++unit) {
+    levels[unit] = has_unit(unit) ? levels[unit] : offline_unit_level;
   }
   const std::vector<float> loads_mw = select_values(whole_frame.tabled_mw, buses_);
   header.set_load_mw(std::reduce(loads_mw.begin(), loads_mw.end()));

@@ -16,7 +16,7 @@ constexpr Duration min_outage_duration = max_load_age;
 constexpr std::size_t max_status_size = 48;
 constexpr int max_status_count = max_message_size / max_status_size - 1;
 
-static_assert(max_bus_count + max_status_size <= max_message_size);
+constexpr std::size_t max_island_bus_count = max_message_size - max_status_size;
 
 std::shared_ptr<wire::Message> make_summary(GridTime now) {
   auto message = std::make_shared<wire::Message>();
@@ -48,7 +48,8 @@ void BusSummarySender::add_reports(BusReports& reports, BusState& bus) {
   }
 }
 
-void BusSummarySender::send_summary(GridTime now, const Shard& shard, std::string bus_islands,
+void BusSummarySender::send_summary(GridTime now, const Shard& shard,
+                                    const std::string& bus_islands,
                                     std::span<const NodeId> coordinators, Outbox& outbox) {
   std::vector<BusReports> bus_reports(buses_.size());
   for (const ServedFeeder& feeder : shard.get_feeders()) {
@@ -84,9 +85,11 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard, std::strin
   if (!message->bus_summary().buses().empty()) {
     send_to_each(coordinators, message, outbox);
   }
-  if (!bus_islands.empty()) {
+  for (std::size_t first = 0; first < bus_islands.size(); first += max_island_bus_count) {
     message = make_summary(now);
-    message->mutable_bus_summary()->set_bus_islands(std::move(bus_islands));
+    message->mutable_bus_summary()->set_first_bus(first);
+    message->mutable_bus_summary()->set_bus_islands(
+        bus_islands.substr(first, max_island_bus_count));
     send_to_each(coordinators, message, outbox);
   }
 }

@@ -23,7 +23,7 @@ class BusSummarySender {
   bool poll_timer(GridTime now) { return timer_.poll_expiry(now); }
 
   /// Call it after `poll_timer` has returned true. `bus_islands` is as in `BusSummary`.
-  void send_summary(GridTime now, const Shard& shard, std::string bus_islands,
+  void send_summary(GridTime now, const Shard& shard, const std::string& bus_islands,
                     std::span<const NodeId> coordinators, Outbox& outbox);
 
  private:

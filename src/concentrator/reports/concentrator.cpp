@@ -38,7 +38,7 @@ class Concentrator::Implementation {
         cache_(options, std::move(cache_files)),
         tables_(grid.feeders.size()),
         downlinks_(grid, options.link_kbit_s),
-        models_(cached_models_per_bus * grid.buses.size()),
+        models_(cached_models_per_bus * std::min(grid.buses.size(), max_bus_group_count)),
         log_(grid, coordinators_),
         sensors_(grid.feeders.size()),
         meters_(grid.units.size()),
@@ -149,8 +149,8 @@ class Concentrator::Implementation {
   }
 
   void set_model(const std::string& content) {
-    if (const auto model = parse_response_model(content)) {
-      monitor_.set_model(model->grid);
+    if (const auto model = parse_grid_model(content)) {
+      monitor_.set_model(*model);
     }
   }
 
@@ -204,6 +204,9 @@ class Concentrator::Implementation {
     switch (message.body_case()) {
       case wire::Message::kTableSlice:
         return handle_slice(now, sender, message);
+      case wire::Message::kUnitLevels:
+        monitor_.handle_unit_levels(now.grid, message.unit_levels());
+        return true;
       case wire::Message::kSwitchOrder:
         return forward_switch_order(message, outbox);
       case wire::Message::kModelChunk:

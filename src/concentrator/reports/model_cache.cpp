@@ -1,6 +1,7 @@
 #include "concentrator/reports/model_cache.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace zomara {
 namespace {
@@ -42,6 +43,14 @@ std::optional<std::string> ShardModelCache::add_chunk(const wire::ModelChunk& ch
   std::optional<std::string> content = item->second.assembler.add_chunk(chunk);
   if (content) {
     item->second.model.emplace(*content);
+    for (const auto& [relay, request] : std::exchange(item->second.waiting_requests, {})) {
+      if (!requests_.contains(relay)) {
+        add_request(relay, request);
+      }
+    }
+  } else if (item->second.assembler.is_end_of_answer(chunk)) {
+    // A model that has begun comes first, so that its relays can begin too.
+    item->second.next_request_time = {};
   }
   return content;
 }
@@ -81,8 +90,11 @@ void ShardModelCache::answer_requests(Outbox& outbox) {
     const auto item = entries_.find(request.mapped().hash());
     if (item != entries_.end() && item->second.model) {
       item->second.model->answer_request(to_node(request.key()), request.mapped(), outbox);
-    } else {
-      ++miss_count_;
+      continue;
+    }
+    ++miss_count_;
+    if (item != entries_.end()) {
+      item->second.waiting_requests.insert_or_assign(request.key(), request.mapped());
     }
   }
 }

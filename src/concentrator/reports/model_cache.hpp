@@ -14,7 +14,7 @@ namespace zomara {
 /// The whole fleet asks for new models just after a unit trips, and rounds must not wait for that.
 class ShardModelCache {
  public:
-  static constexpr std::size_t max_chunks_per_tick = 64;
+  static constexpr std::size_t max_chunks_per_tick = 128;
 
   explicit ShardModelCache(std::size_t max_model_count) : max_model_count_(max_model_count) {}
 
@@ -29,7 +29,7 @@ class ShardModelCache {
 
   void handle_timer(MonotonicTime now, Outbox& outbox);
 
-  /// Requests for a model that the cache did not hold. Relays repeat them.
+  /// Requests for a model that the cache did not hold. One that is being fetched is sent later.
   std::uint64_t get_miss_count() const { return miss_count_; }
 
  private:
@@ -39,6 +39,7 @@ class ShardModelCache {
     NodeId source;
     MonotonicTime named_time;
     MonotonicTime next_request_time;
+    std::map<FeederId, wire::ModelRequest> waiting_requests;
   };
 
   void request_missing_model(MonotonicTime now, Outbox& outbox);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "common/core/median.hpp"
 #include "common/core/steady_monitor.hpp"
@@ -9,6 +10,8 @@
 
 namespace zomara {
 namespace {
+
+constexpr char unknown_island = '\xff';
 
 bool is_valid_status(const wire::BusStatus& status, GridTime now) {
   const auto is_valid_time = [now](std::int64_t ns) {
@@ -30,9 +33,16 @@ bool BusMonitor::add_summary(GridTime now, std::uint32_t concentrator,
     return false;
   }
   const GridTime sent_time = to_grid_time(summary.sent_ns());
-  if (Division& division = divisions_.at(concentrator);
-      !summary.bus_islands().empty() && sent_time > division.sent_time) {
-    division = {sent_time, summary.bus_islands()};
+  if (Division& division = divisions_.at(concentrator); !summary.bus_islands().empty() &&
+                                                        sent_time >= division.sent_time &&
+                                                        summary.first_bus() < buses_.size()) {
+    // A part that is lost keeps its previous indexes, unless those are of an earlier split.
+    if (sent_time - std::exchange(division.sent_time, sent_time) > reading_timeout ||
+        division.bus_islands.empty()) {
+      division.bus_islands.assign(buses_.size(), unknown_island);
+    }
+    summary.bus_islands().copy(&division.bus_islands[summary.first_bus()],
+                               buses_.size() - summary.first_bus());
   }
   for (const wire::BusStatus& status : summary.buses()) {
     if (status.bus() >= buses_.size()) {
@@ -64,7 +74,8 @@ bool BusMonitor::is_split_at(GridTime now, const Line& line) const {
   return std::ranges::any_of(divisions_, [&](const Division& division) {
     const std::string& indexes = division.bus_islands;
     return now - division.sent_time <= reading_timeout && std::max(from, to) < indexes.size() &&
-           indexes[from] != indexes[to];
+           indexes[from] != indexes[to] && indexes[from] != unknown_island &&
+           indexes[to] != unknown_island;
   });
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/node/model_library.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "coordinator/tables/line_status.hpp"
 #include "coordinator/tables/stored_inertia.hpp"
@@ -80,15 +81,15 @@ bool has_same_plant(const ModelInputs& left, const ModelInputs& right) {
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
                                               const ModelJob& job, std::size_t thread_count) {
   auto set = std::make_shared<ModelSet>();
-  bool is_checked = false;  // Every bus has the same sources.
-  for (const std::string& content : build_response_models(grid, options, job, thread_count)) {
-    if (!is_checked && !content.empty()) {
-      is_checked = true;
-      const auto model = parse_response_model(content);
-      set->has_power_flow = model && !model->grid.incident_sources().empty();
-    }
-    set->models.emplace_back(content);
+  const std::vector<std::string> contents = build_response_models(grid, options, job, thread_count);
+  // Buses with the same content share its chunks.
+  std::map<std::string_view, ChunkedModel> models;
+  for (const std::string& content : contents) {
+    set->models.push_back(models.try_emplace(content, content).first->second);
   }
+  // Every bus with a feeder has the same sources.
+  const std::optional<wire::GridModel> model = parse_grid_model(models.rbegin()->first);
+  set->has_power_flow = model && !model->incident_sources().empty();
   // The real grid is running, so the lines that prevent a power flow are probably in service.
   if (!set->has_power_flow && !job.open_lines.empty()) {
     ModelJob intact_job = job;

@@ -4,8 +4,10 @@
 #include <limits>
 
 #include "common/protocol/routing.hpp"
+#include "common/protocol/unit_levels.hpp"
 #include "coordinator/node/model_library.hpp"
 #include "coordinator/tables/ranking.hpp"
+#include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
 namespace {
@@ -162,10 +164,32 @@ void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, 
                outbox);
 }
 
+/// It is sent twice, against loss.
+void send_unit_levels(const CoordinatorConfig& config, const stored::TableRows& table,
+                      Outbox& outbox) {
+  auto message = std::make_shared<wire::Message>();
+  wire::UnitLevels& levels = *message->mutable_unit_levels();
+  levels.set_planned_ns(table.header().planned_ns());
+  const UnitState units = read_unit_state(table);
+  for (std::size_t unit = 0; unit < std::min(units.output_mw.size(), config.grid->units.size());
+       ++unit) {
+    levels.add_levels(encode_unit_level(
+        units.is_online(unit) ? std::optional(units.output_mw[unit]) : std::nullopt,
+        config.grid->units[unit].max_mw));
+  }
+  for (int copy = 0; copy < 2; ++copy) {
+    send_to_each(list_node_ids(Role::concentrator, config.server_counts.concentrator_count),
+                 message, outbox);
+  }
+}
+
 }  // namespace
 
 void send_table(const CoordinatorConfig& config, const CommittedState& state,
                 const std::vector<FeederStatus>& reports, const ModelSet* models, Outbox& outbox) {
+  if (state.tables.rows.back().has_units()) {
+    send_unit_levels(config, state.tables.rows.back(), outbox);
+  }
   RowBuilder builder(*config.grid, config.options, state);
   wire::TableSlice slice;
   *slice.mutable_header() = state.tables.rows.back().header();

@@ -82,6 +82,9 @@ void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitS
     header.add_unit_output_mw(static_cast<float>(units.output_mw[unit]));
   }
   if (grid.units.size() > max_tabled_unit_count) {
+    header.set_untabled_output_mw(static_cast<float>(
+        units.sum_outputs_mw() -
+        std::reduce(header.unit_output_mw().begin(), header.unit_output_mw().end(), 0.0)));
     table.mutable_units()->mutable_is_online()->Assign(units.online_units.begin(),
                                                        units.online_units.end());
     table.mutable_units()->mutable_output_mw()->Assign(units.output_mw.begin(),

@@ -53,10 +53,9 @@ class ParameterSampler {
     for (const Line& line : lines) {
       const double reactance_pu =
           line.reactance_pu * common_factor * draw_factor(ranges_.line_reactance_error);
-      result.push_back(
-          {line.from_bus, line.to_bus, line.resistance_pu.value_or(resistance_ratio * reactance_pu),
-           reactance_pu,
-           line.charging_pu.value_or(typical_charging_per_reactance * line.reactance_pu)});
+      result.push_back({line.from_bus, line.to_bus,
+                        line.resistance_pu.value_or(resistance_ratio * reactance_pu), reactance_pu,
+                        get_charging_pu(line)});
     }
     return result;
   }
@@ -112,6 +111,10 @@ class ParameterSampler {
 };
 
 }  // namespace
+
+double get_charging_pu(const Line& line) {
+  return line.charging_pu.value_or(typical_charging_per_reactance * line.reactance_pu);
+}
 
 AcParameters make_typical_ac_parameters(const Grid& grid, double nominal_hz) {
   Random random(0);

@@ -109,6 +109,9 @@ inline constexpr AcParameterRanges planning_uncertainty{.motor_share = {0, 0.6},
                                                         .exciter_gain_error = 0.35,
                                                         .mvar_per_mw_error = 0.3};
 
+/// The line's stated charging, or else a typical one.
+double get_charging_pu(const Line& line);
+
 /// The files' values, and typical ones where the files state none.
 AcParameters make_typical_ac_parameters(const Grid& grid, double nominal_hz);
 

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <complex>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <type_traits>
 
@@ -273,6 +274,19 @@ void run_vectorized(const Function& function) {
   } else {
     run_with_baseline(function);
   }
+}
+
+/// Reads consecutive floats, which need no alignment.
+template <typename Real>
+Real load_lanes(const float* values) {
+  Real result;
+  std::memcpy(&result, values, sizeof result);
+  return result;
+}
+
+template <typename Real>
+void store_lanes(Real value, float* values) {
+  std::memcpy(values, &value, sizeof value);
 }
 
 /// Calls `function.operator()<Real>(first, count)` for consecutive batches of `item_count` items,

@@ -1,7 +1,8 @@
 #include "model/ac/sparse_lu.hpp"
 
 #include <algorithm>
-#include <numeric>
+#include <set>
+#include <tuple>
 
 namespace zomara {
 
@@ -47,17 +48,22 @@ void SparseLu::order_pivots(std::size_t bus_count, const std::vector<LineParamet
   for (const LineParameters& line : lines) {
     connect_buses(to_index(line.from_bus), to_index(line.to_bus));
   }
-  std::vector<std::uint32_t> remaining(bus_count);
-  std::iota(remaining.begin(), remaining.end(), 0);
   // Ties go to the bus that is lowest in the elimination tree, which shortens the chains of
   // dependent operations in a solve.
   std::vector<std::size_t> heights(bus_count);
+  const auto make_key = [&](std::uint32_t bus) {
+    return std::tuple(neighbors[bus].size(), heights[bus], bus);
+  };
+  std::set<decltype(make_key(0))> remaining;
+  for (std::uint32_t bus = 0; bus < bus_count; ++bus) {
+    remaining.insert(make_key(bus));
+  }
   while (!remaining.empty()) {
-    const std::uint32_t pivot = std::ranges::min(remaining, {}, [&](std::uint32_t bus) {
-      return std::pair(neighbors[bus].size(), heights[bus]);
-    });
-    std::erase(remaining, pivot);
+    const std::uint32_t pivot = std::get<2>(remaining.extract(remaining.begin()).value());
     pivots_.push_back({pivot, edges_.size(), edges_.size() + neighbors[pivot].size()});
+    for (const std::uint32_t neighbor : neighbors[pivot]) {
+      remaining.erase(make_key(neighbor));
+    }
     for (const std::uint32_t neighbor : neighbors[pivot]) {
       edges_.push_back({pivot, neighbor});
       heights[neighbor] = std::max(heights[neighbor], heights[pivot] + 1);
@@ -65,6 +71,9 @@ void SparseLu::order_pivots(std::size_t bus_count, const std::vector<LineParamet
       for (const std::uint32_t other : neighbors[pivot]) {
         connect_buses(neighbor, other);
       }
+    }
+    for (const std::uint32_t neighbor : neighbors[pivot]) {
+      remaining.insert(make_key(neighbor));
     }
   }
 }

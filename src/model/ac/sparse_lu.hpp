@@ -59,14 +59,14 @@ class SparseLu {
   }
 
   /// Replaces the right-hand side `values` by the solution.
-  template <typename Entry, typename Value>
-  void solve_in_place(const std::vector<Entry>& factors, std::vector<Value>& values) const {
+  template <typename Entry, typename Values>
+  void solve_in_place(const std::vector<Entry>& factors, Values& values) const {
     const Entry* lower = factors.data() + get_lower_entry(0);
     const Entry* upper = factors.data() + get_upper_entry(0);
     for (const auto& [pivot, neighbor] : edges_) {
       values[neighbor] -= multiply_entry(*lower++, values[pivot]);
     }
-    for (std::size_t bus = 0; bus < values.size(); ++bus) {
+    for (std::size_t bus = 0; bus < pivots_.size(); ++bus) {
       values[bus] = multiply_entry(factors[bus], values[bus]);
     }
     for (std::size_t edge = edges_.size(); edge-- > 0;) {

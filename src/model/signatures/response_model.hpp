@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,9 @@ namespace zomara {
 
 /// The independent causes of variation that a response keeps. The first is the size of the loss.
 inline constexpr int factor_count = 12;
+
+/// On a grid with more buses than this, nearby ones share a model.
+inline constexpr std::size_t max_bus_group_count = 128;
 
 /// The upper half of a `float` (bfloat16).
 struct ShortFloat {
@@ -62,10 +66,17 @@ struct ResponseModel {
   std::vector<IncidentResponse> incident_responses;  ///< By incident source.
 };
 
-std::string serialize_response_model(const ResponseModel& model);
+/// A plain model is three times as large, and ten times as fast to parse.
+enum class ModelEncoding : std::uint8_t { compressed, plain };
+
+std::string serialize_response_model(const ResponseModel& model,
+                                     ModelEncoding encoding = ModelEncoding::compressed);
 
 /// Returns null, and sets `error`, if `content` is malformed or has another format version.
 std::shared_ptr<const ResponseModel> parse_response_model(std::string_view content,
                                                           std::string* error = nullptr);
+
+/// As `parse_response_model`, but it does not read the responses.
+std::optional<wire::GridModel> parse_grid_model(std::string_view content);
 
 }  // namespace zomara

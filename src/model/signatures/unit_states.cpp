@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/protocol/unit_levels.hpp"
+
 namespace zomara {
 namespace {
 
@@ -41,23 +43,29 @@ void UnitStates::apply_header(const wire::GridModel& model, const wire::TableHea
   for (const wire::ModelUnit& unit : model.units()) {
     states.push_back({unit.is_online(), unit.output_mw(), std::nullopt});
   }
-  const int count = std::min(
-      {model.tabled_units_size(), header.unit_output_mw_size(), int{max_tabled_unit_count}});
-  for (int index = 0; index < count; ++index) {
-    const std::uint32_t unit = model.tabled_units(index);
-    if (unit >= states.size()) {
-      continue;  // Only a later revision of the grid has it.
-    }
-    State& state = states[unit];
-    state = {(header.online_units() >> index & 1) != 0, header.unit_output_mw(index)};
+  const auto set_state = [&](std::size_t unit, bool is_online, double output_mw) {
+    State& state = states[unit] = {is_online, output_mw};
     if (!has_previous) {
-      continue;
+      return;
     }
     const double change_mw = state.output_mw - states_[unit].output_mw;
     if (!states_[unit].is_online) {
       state.ramp_mw_per_s.reset();
     } else if (std::abs(change_mw) > min_ramp_share * std::abs(state.output_mw)) {
       state.ramp_mw_per_s = change_mw / to_seconds(time - telemetry_time_);
+    }
+  };
+  const auto& levels = header.unit_levels().levels();
+  for (int unit = 0; unit < std::min(levels.size(), model.units_size()); ++unit) {
+    const std::optional<double> mw = decode_unit_level(levels[unit], model.units(unit).max_mw());
+    set_state(unit, mw.has_value(), mw.value_or(0));
+  }
+  const int count = std::min(
+      {model.tabled_units_size(), header.unit_output_mw_size(), int{max_tabled_unit_count}});
+  for (int index = 0; index < count; ++index) {
+    // Only a later revision of the grid has a unit beyond the model's.
+    if (const std::uint32_t unit = model.tabled_units(index); unit < states.size()) {
+      set_state(unit, (header.online_units() >> index & 1) != 0, header.unit_output_mw(index));
     }
   }
   states_ = std::move(states);

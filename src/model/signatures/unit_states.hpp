@@ -42,7 +42,7 @@ class UnitStates {
   /// As `get_earliest_scan_time`.
   GridTime get_earliest_time() const { return earliest_time_; }
 
-  /// Returns nothing for a unit that is offline, has just started or is not tabled.
+  /// Returns nothing for a unit that is offline, has just started or that no header has listed.
   std::optional<PowerEstimate> predict_output(std::size_t unit, GridTime time) const;
 
  private:

@@ -87,12 +87,24 @@ double BusGraph::sum_susceptance(std::size_t bus) const {
 std::vector<std::size_t> BusGraph::list_zones(const std::vector<bool>& is_missing) const {
   std::vector<std::size_t> zones(neighbors_.size());
   std::iota(zones.begin(), zones.end(), 0);
+  // Until the end, `zones` is a forest whose roots name the zones.
+  const auto find_root = [&zones](std::size_t bus) {
+    while (zones[bus] != bus) {
+      zones[bus] = zones[zones[bus]];
+      bus = zones[bus];
+    }
+    return bus;
+  };
   for (std::size_t bus = 0; bus < zones.size(); ++bus) {
-    for (const Neighbor& neighbor : neighbors_[bus]) {
-      if (is_missing[bus]) {
-        std::ranges::replace(zones, std::size_t{zones[neighbor.bus]}, std::size_t{zones[bus]});
+    if (is_missing[bus]) {
+      const std::size_t root = find_root(bus);
+      for (const Neighbor& neighbor : neighbors_[bus]) {
+        zones[find_root(neighbor.bus)] = root;
       }
     }
+  }
+  for (std::size_t bus = 0; bus < zones.size(); ++bus) {
+    zones[bus] = find_root(bus);
   }
   return zones;
 }

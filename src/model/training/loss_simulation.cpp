@@ -39,7 +39,8 @@ double compute_common_inertia_error(const Grid& grid, const ModelInputs& inputs)
   return std::max(std::sqrt(std::max(squared_error, 0.0)), uncertainty.common_inertia_error);
 }
 
-/// Draws from `uncertainty`, and from the range of a recorded trip where that is narrower.
+}  // namespace
+
 AcParameters draw_parameters(const Grid& grid, const SystemOptions& options,
                              const ModelInputs& inputs, Random& random) {
   AcParameterRanges ranges = uncertainty;
@@ -59,8 +60,6 @@ AcParameters draw_parameters(const Grid& grid, const SystemOptions& options,
   return parameters;
 }
 
-/// The source of the loss produces `size_mw`, and the other units keep the load unchanged.
-/// Unmetered generation that the source does not account for follows the load.
 AcOperatingPoint make_point(const Grid& grid, const ModelInputs& inputs,
                             const wire::Hypothesis& hypothesis, double size_mw) {
   AcOperatingPoint point{inputs.bus_load_mw,
@@ -93,8 +92,6 @@ AcOperatingPoint make_point(const Grid& grid, const ModelInputs& inputs,
   }
   return point;
 }
-
-}  // namespace
 
 AcCase draw_case(const Grid& grid, const SystemOptions& options, const ModelInputs& inputs,
                  const wire::Hypothesis& hypothesis, double size_mw, Random& random) {

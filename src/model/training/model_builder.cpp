@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "common/core/parallel.hpp"
 #include "common/protocol/keys.hpp"
 #include "model/signatures/unit_states.hpp"
 #include "model/training/incident_response_fit.hpp"
@@ -38,14 +39,8 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
                                                const ModelInputs& inputs,
                                                std::size_t thread_count) {
   wire::GridModel model = describe_grid(grid, inputs);
-  std::vector<bool> has_relay(grid.buses.size());
-  for (const Feeder& feeder : grid.feeders) {
-    has_relay[to_index(feeder.bus)] = true;
-  }
-
-  const std::vector<TrainedIncident> incidents =
-      train_incidents(grid, options, inputs, thread_count);
-  for (const TrainedIncident& incident : incidents) {
+  const TrainedModels trained = train_incidents(grid, options, inputs, thread_count);
+  for (const TrainedIncident& incident : trained.incidents) {
     *model.add_incident_sources() = incident.source;
   }
   std::uint64_t id = 0;
@@ -53,15 +48,16 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
   model.set_id(id);
 
   std::vector<std::string> contents(grid.buses.size());
-  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
-    if (has_relay[bus]) {
-      ResponseModel response{model};
-      for (const TrainedIncident& incident : incidents) {
-        response.incident_responses.push_back(incident.responses[bus]);
-      }
-      contents[bus] = serialize_response_model(response);
+  run_in_parallel(trained.groups.size(), thread_count, [&](std::size_t group) {
+    ResponseModel response{model};
+    for (const TrainedIncident& incident : trained.incidents) {
+      response.incident_responses.push_back(incident.responses[group]);
     }
-  }
+    const std::string content = serialize_response_model(response);
+    for (const std::uint32_t bus : trained.groups[group]) {
+      contents[bus] = content;
+    }
+  });
   return contents;
 }
 

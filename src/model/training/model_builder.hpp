@@ -24,8 +24,9 @@ struct ModelInputs {
 };
 
 /// Simulates every credible loss, and returns the serialized `ResponseModel` of each bus. It takes
-/// about a core-second, and `thread_count` does not change the result. A state with no power flow
-/// gives models with no source, with which only the rules that need no response act.
+/// a few core-seconds at most, and `thread_count` does not change the result. Nearby buses of a
+/// large grid have the same model, and a bus with no feeder has an empty one. A state with no power
+/// flow gives models with no source, with which only the rules that need no response act.
 std::vector<std::string> build_response_models(const Grid& grid, const SystemOptions& options,
                                                const ModelInputs& inputs,
                                                std::size_t thread_count = 1);

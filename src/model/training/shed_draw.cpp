@@ -11,8 +11,8 @@ constexpr double max_skipped_share = 0.4;
 
 }  // namespace
 
-std::vector<double> draw_shed(const Grid& grid, const ModelInputs& inputs, double mw,
-                              Random& random) {
+ShedDraw::ShedDraw(const Grid& grid, const ModelInputs& inputs, Random& random)
+    : bus_count_(grid.buses.size()) {
   std::vector<double> peak_mw(grid.buses.size());
   std::vector<const Feeder*> ranking;
   const double skipped_share = std::max(0.0, random.draw_uniform(-1, 1) * max_skipped_share);
@@ -25,13 +25,18 @@ std::vector<double> draw_shed(const Grid& grid, const ModelInputs& inputs, doubl
   // Rotation orders the feeders of one price at random.
   random.shuffle(ranking);
   std::ranges::stable_sort(ranking, {}, &Feeder::continuity_price);
-  std::vector<double> shed_mw(grid.buses.size());
-  for (auto feeder = ranking.begin(); feeder != ranking.end() && mw > 0; ++feeder) {
-    const std::size_t bus = to_index((*feeder)->bus);
-    const double feeder_mw =
-        std::min(mw, (*feeder)->peak_mw / peak_mw[bus] * std::max(inputs.bus_load_mw[bus], 0.0));
-    shed_mw[bus] += feeder_mw;
-    mw -= feeder_mw;
+  for (const Feeder* feeder : ranking) {
+    const std::uint32_t bus = to_index(feeder->bus);
+    loads_mw_.emplace_back(bus,
+                           feeder->peak_mw / peak_mw[bus] * std::max(inputs.bus_load_mw[bus], 0.0));
+  }
+}
+
+std::vector<double> ShedDraw::select_loads_mw(double mw) const {
+  std::vector<double> shed_mw(bus_count_);
+  for (auto feeder = loads_mw_.begin(); feeder != loads_mw_.end() && mw > 0; ++feeder) {
+    shed_mw[feeder->first] += std::min(mw, feeder->second);
+    mw -= feeder->second;
   }
   return shed_mw;
 }

@@ -25,16 +25,28 @@ std::shared_ptr<const ResponseModel> ModelDirectory::find_model(const std::strin
     return nullptr;
   }
   try {
-    const std::string content = read_file(path, max_model_chunk_count * model_chunk_size);
-    return hash_content(content) == hash ? parse_response_model(content) : nullptr;
+    const std::string file = read_file(path, max_model_size);
+    const std::string_view named =
+        std::string_view(file).substr(std::min(file.size(), hash.size()));
+    return named.starts_with(hash) && file.starts_with(hash_content(named))
+               ? parse_response_model(named.substr(hash.size()))
+               : nullptr;
   } catch (const InputError&) {
     return nullptr;  // A relay with a newer table has removed it.
   }
 }
 
+/// The file has the hash of the rest, the hash of `content`, and the plain encoding. If every relay
+/// of a host decompressed the model, their samples would wait.
 void ModelDirectory::add_model(const std::string& hash, std::string_view content) {
+  const std::shared_ptr<const ResponseModel> model = parse_response_model(content);
+  if (!model) {
+    return;
+  }
+  const std::string named =
+      hash_content(content) + serialize_response_model(*model, ModelEncoding::plain);
   try {
-    write_private_file(get_model_path(hash), content);
+    write_private_file(get_model_path(hash), hash_content(named) + named);
   } catch (const InputError& error) {
     spdlog::warn("cannot share the response model: {}", error.what());
   }

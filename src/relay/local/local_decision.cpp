@@ -87,7 +87,8 @@ void LocalDecision::advance_time() {
 
 LossPrior LocalDecision::make_prior(SampleIndex jump_index) const {
   const double output_mw =
-      std::reduce(header_->unit_output_mw().begin(), header_->unit_output_mw().end());
+      std::reduce(header_->unit_output_mw().begin(), header_->unit_output_mw().end(),
+                  header_->untabled_output_mw());
   LossPrior prior{model_, units_, header_->load_mw(), shed_mw_,
                   compute_unmetered_mw(header_->load_mw(), output_mw)};
   const SwingModel& model = incident_->model;

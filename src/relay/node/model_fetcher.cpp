@@ -3,11 +3,6 @@
 #include <utility>
 
 namespace zomara {
-namespace {
-
-constexpr int max_unanswered_request_count = 2;
-
-}  // namespace
 
 ModelFetcher::ModelFetcher(FeederId feeder, std::shared_ptr<HostModelCache> cache)
     : cache_(std::move(cache)),
@@ -24,7 +19,7 @@ void ModelFetcher::set_hash(MonotonicTime now, const std::string& hash) {
   assembler_.emplace(hash);
   start_time_ = now;
   next_poll_time_ = now + poll_phase_;
-  has_claimed_ = false;
+  has_claimed_ = is_request_unanswered_ = false;
 }
 
 std::shared_ptr<const ResponseModel> ModelFetcher::poll_model(Now now,
@@ -38,7 +33,7 @@ std::shared_ptr<const ResponseModel> ModelFetcher::poll_model(Now now,
     return model;
   }
   const bool is_fetching = !cache_ || claim_transfer(now);
-  next_poll_time_ = now.monotonic + (is_fetching ? request_interval : cache_poll_period);
+  next_poll_time_ = now.monotonic + (is_fetching ? request_timeout : cache_poll_period);
   if (is_fetching) {
     request_chunks(concentrators, outbox);
   }
@@ -50,30 +45,33 @@ bool ModelFetcher::claim_transfer(Now now) {
       now.monotonic - start_time_ < max_claim_wait) {
     return false;
   }
-  if (!std::exchange(has_claimed_, true) || unanswered_request_count_ == 0) {
-    cache_->set_claim_expiry(hash_, now.grid + claim_timeout);
+  if (!std::exchange(has_claimed_, true)) {
+    renew_claim(now);
   }
   return true;
 }
 
+void ModelFetcher::renew_claim(Now now) {
+  claim_expiry_ = now.grid + claim_timeout;
+  cache_->set_claim_expiry(hash_, claim_expiry_);
+}
+
 void ModelFetcher::request_chunks(const ConcentratorPair& concentrators, Outbox& outbox) {
-  if (unanswered_request_count_ == max_unanswered_request_count) {
+  if (std::exchange(is_request_unanswered_, true)) {
     source_index_ = (source_index_ + 1) % concentrators.size();
-    unanswered_request_count_ = 0;
   }
-  ++unanswered_request_count_;
-  answered_chunk_count_ = 0;
   outbox.push_back({concentrators[source_index_], assembler_->make_request()});
 }
 
-std::optional<std::string> ModelFetcher::add_chunk(const wire::ModelChunk& chunk) {
-  if (!assembler_) {
+std::optional<std::string> ModelFetcher::add_chunk(Now now, const wire::ModelChunk& chunk) {
+  if (!assembler_ || chunk.hash() != hash_) {
     return std::nullopt;
   }
-  unanswered_request_count_ = 0;
-  // The concentrator limits the rate, so a whole answer permits the next request at once.
-  if (++answered_chunk_count_ == max_chunks_per_request) {
-    next_poll_time_ = start_time_;
+  is_request_unanswered_ = false;
+  // The concentrator limits the rate, so the end of an answer permits the next request at once.
+  next_poll_time_ = now.monotonic + (assembler_->is_end_of_answer(chunk) ? 0s : request_timeout);
+  if (cache_ && now.grid + claim_timeout - claim_expiry_ >= claim_timeout / 4) {
+    renew_claim(now);
   }
   std::optional<std::string> content = assembler_->add_chunk(chunk);
   if (content) {

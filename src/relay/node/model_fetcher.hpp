@@ -13,8 +13,9 @@ namespace zomara {
 /// concentrator if no other relay of the host is fetching it.
 class ModelFetcher {
  public:
-  /// A request whose answer is incomplete is repeated after this time.
-  static constexpr Duration request_interval = 100ms;
+  /// A request is repeated once no chunk has arrived for this long. On a slow link, chunks wait for
+  /// tables and summaries.
+  static constexpr Duration request_timeout = 400ms;
 
   /// Relays read the cache at different phases of this period. If all verified a model at once,
   /// their samples would wait.
@@ -23,8 +24,9 @@ class ModelFetcher {
   /// A claim lasts this long after its relay last received a chunk.
   static constexpr Duration claim_timeout = 800ms;
 
-  /// A relay then ignores claims, so a cache that stores no model cannot keep it unarmed.
-  static constexpr Duration max_claim_wait = 5s;
+  /// A relay then ignores claims, so a cache that stores no model cannot keep it unarmed. A
+  /// transfer at 256 kbit/s takes half as long.
+  static constexpr Duration max_claim_wait = 14s;
 
   /// Without a `cache`, the relay fetches every model itself.
   ModelFetcher(FeederId feeder, std::shared_ptr<HostModelCache> cache);
@@ -37,11 +39,12 @@ class ModelFetcher {
                                                   Outbox& outbox);
 
   /// Returns the model's verified content when `chunk` completes it.
-  std::optional<std::string> add_chunk(const wire::ModelChunk& chunk);
+  std::optional<std::string> add_chunk(Now now, const wire::ModelChunk& chunk);
 
  private:
   /// Returns false while another relay holds the claim.
   bool claim_transfer(Now now);
+  void renew_claim(Now now);
   void request_chunks(const ConcentratorPair& concentrators, Outbox& outbox);
 
   std::optional<ModelAssembler> assembler_;
@@ -49,10 +52,10 @@ class ModelFetcher {
   Duration poll_phase_;
   MonotonicTime start_time_;
   MonotonicTime next_poll_time_;
+  GridTime claim_expiry_;
   bool has_claimed_ = false;
   std::size_t source_index_ = 0;
-  int unanswered_request_count_ = 0;
-  std::size_t answered_chunk_count_ = 0;  ///< Since the newest request.
+  bool is_request_unanswered_ = false;
   std::string hash_;
 };
 

@@ -227,7 +227,7 @@ class Relay::Implementation {
       case wire::Message::kTableSlice:
         return handle_slice(now, message.table_slice(), output);
       case wire::Message::kModelChunk:
-        return handle_chunk(message.model_chunk());
+        return handle_chunk(now, message.model_chunk());
       case wire::Message::kSwitchOrder:
         return handle_switch_order(now, message.switch_order(), output);
       default:
@@ -342,8 +342,8 @@ class Relay::Implementation {
     }
   }
 
-  bool handle_chunk(const wire::ModelChunk& chunk) {
-    const std::optional<std::string> content = model_fetcher_.add_chunk(chunk);
+  bool handle_chunk(Now now, const wire::ModelChunk& chunk) {
+    const std::optional<std::string> content = model_fetcher_.add_chunk(now, chunk);
     return !content || install_model(services_.parse_model(chunk.hash(), *content));
   }
 

@@ -12,7 +12,7 @@ namespace {
 bool has_finite_values(const wire::TableHeader& header, const wire::TableRow& row) {
   double sum = double{header.load_mw()} + header.kinetic_energy_mw_s() + header.inertia_factor() +
                header.inertia_relative_sigma() + header.reserve_credit() + header.battery_mw() +
-               row.load_mw();
+               header.untabled_output_mw() + row.load_mw();
   for (const float output_mw : header.unit_output_mw()) {
     sum += output_mw;
   }

@@ -7,8 +7,8 @@
 namespace zomara {
 namespace {
 
-/// Each entry has one model for each bus.
-constexpr std::size_t max_model_count = 2000;
+/// Each has up to 10 MB.
+constexpr std::size_t max_entry_count = 32;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ std::shared_ptr<const ModelSet> ModelSetCache::build_models(const Grid& grid,
   std::shared_ptr<const ModelSet> models = run_model_job(grid, options, inputs, thread_count_);
   lock.lock();
   entries_.push_front({inputs, models});
-  if (entries_.size() * grid.buses.size() > max_model_count) {
+  if (entries_.size() > max_entry_count) {
     entries_.pop_back();
   }
   return models;

@@ -38,7 +38,8 @@ class Study {
       concentrators_.emplace_back(environment_, index).apply_action(start);
     }
     relay_services_.resize(scenario.grid->buses.size());
-    std::ranges::generate(relay_services_, make_study_relay_services);
+    std::ranges::generate(relay_services_,
+                          [this] { return make_study_relay_services(parsed_models_); });
     for (std::size_t index = 0; index < scenario.grid->feeders.size(); ++index) {
       const RelayServices& services = relay_services_[to_index(scenario.grid->feeders[index].bus)];
       relays_.emplace_back(environment_, make_relay_config(index), services, gateways_)
@@ -185,6 +186,7 @@ class Study {
   Environment environment_;
   ScenarioExecutor executor_;
   LinePositionSender line_positions_{environment_.scenario.server_counts.concentrator_count};
+  ParsedModels parsed_models_;
   std::vector<RelayServices> relay_services_;  ///< By bus.
   // Tasks hold pointers to the nodes, and a deque never moves them.
   std::deque<VirtualCoordinator> coordinators_;

@@ -1,7 +1,6 @@
 #include "sim/study/virtual_relay.hpp"
 
 #include "sim/baselines/rocof_scheme.hpp"
-#include "sim/study/virtual_model_cache.hpp"
 
 namespace zomara {
 
@@ -116,15 +115,15 @@ void VirtualRelay::perform_output() {
   output_.clear();
 }
 
-RelayServices make_study_relay_services() {
+RelayServices make_study_relay_services(ParsedModels& models) {
   const auto verify = [](SignatureKind kind, std::string_view payload, std::string_view signature,
                          std::uint32_t coordinator_index) {
     return signature == make_study_signature(kind, payload, coordinator_index);
   };
-  const auto parse = [](const std::string& /*hash*/, std::string_view content) {
-    return parse_response_model(content);
+  const auto parse = [&models](const std::string& hash, std::string_view content) {
+    return models.parse_model(hash, content);
   };
-  return {verify, parse, std::make_shared<VirtualModelCache>(), make_rocof_scheme};
+  return {verify, parse, std::make_shared<VirtualModelCache>(models), make_rocof_scheme};
 }
 
 }  // namespace zomara

@@ -4,6 +4,7 @@
 
 #include "relay/node/relay.hpp"
 #include "sim/study/virtual_gateways.hpp"
+#include "sim/study/virtual_model_cache.hpp"
 #include "sim/study/virtual_node.hpp"
 
 namespace zomara {
@@ -39,6 +40,6 @@ class VirtualRelay : public VirtualNode {
 };
 
 /// Relays that share the result share one `HostModelCache`.
-RelayServices make_study_relay_services();
+RelayServices make_study_relay_services(ParsedModels& models);
 
 }  // namespace zomara

@@ -9,7 +9,7 @@
 namespace zomara {
 namespace {
 
-Outbox request_chunks(const ChunkedModel& model, const ModelAssembler& assembler) {
+Outbox request_chunks(const ChunkedModel& model, ModelAssembler& assembler) {
   Outbox outbox;
   model.answer_request({}, assembler.make_request()->model_request(), outbox);
   return outbox;

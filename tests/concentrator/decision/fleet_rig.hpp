@@ -128,6 +128,9 @@ class FleetRig {
     if (record_.tables.empty()) {
       monitor_.set_model(make_nameplate_model(grid_, bus_load_mw));
     }
+    if (grid_.units.size() > max_tabled_unit_count) {
+      monitor_.handle_unit_levels(now, make_unit_levels(grid_, telemetry_, now));
+    }
     monitor_.handle_slice(now, slice);
     const double time_s = to_seconds(now - time_zero);
     record_.tables.push_back({TableVersion{record_.tables.size() + 1}, time_s, time_s});

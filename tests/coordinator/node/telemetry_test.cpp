@@ -1,4 +1,5 @@
 #include "common/protocol/telemetry_parts.hpp"
+#include "common/protocol/unit_levels.hpp"
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/switching/interlocks.hpp"
 
@@ -46,9 +47,9 @@ TEST(Telemetry, OfTheLargestGridFitsDatagramsAndIsJoinedInAnyOrder) {
   }
   Outbox outbox;
   send_telemetry_parts(expected, {Role::coordinator, 0}, 2, outbox);
-  ASSERT_EQ(outbox.size(), 4);
+  ASSERT_EQ(outbox.size(), 6);
   TelemetryAssembler assembler;
-  for (const std::size_t index : {3, 0, 0, 2}) {
+  for (const std::size_t index : {3, 0, 5, 0, 4, 2}) {
     EXPECT_LE(outbox[index].message->ByteSizeLong(), max_message_size);
     EXPECT_FALSE(assembler.add_part(outbox[index].message->unit_telemetry()));
   }
@@ -56,7 +57,7 @@ TEST(Telemetry, OfTheLargestGridFitsDatagramsAndIsJoinedInAnyOrder) {
   EXPECT_EQ(scan.value_or(wire::UnitTelemetry()).SerializeAsString(), expected.SerializeAsString());
 }
 
-TEST(Telemetry, HeaderListsTheLargestOf500UnitsAndTheStoreKeepsAll) {
+TEST(Telemetry, HeaderListsTheLargestUnitsAndTheStoreKeepsAll) {
   Grid grid = make_small_grid();
   Unit small_unit = grid.units.front();
   small_unit.max_mw = 0.2;
@@ -68,7 +69,13 @@ TEST(Telemetry, HeaderListsTheLargestOf500UnitsAndTheStoreKeepsAll) {
   cluster.run_for(5s);
   ASSERT_EQ(cluster.header.unit_output_mw_size(), max_tabled_unit_count);
   EXPECT_EQ(cluster.header.unit_output_mw(max_tabled_unit_count - 1), 77);
-  EXPECT_EQ(cluster.get_leader().get_coverage(cluster.now).front().unit, UnitId{499});
+  EXPECT_EQ(cluster.get_leader().get_coverage(cluster.now).front().unit,
+            to_id<UnitId>(max_unit_count - 1));
+  ASSERT_EQ(cluster.unit_levels.levels_size(), max_unit_count);
+  EXPECT_EQ(cluster.unit_levels.planned_ns(), cluster.header.planned_ns());
+  EXPECT_NEAR(decode_unit_level(cluster.unit_levels.levels(100), 0.2).value(), 0.125, 1e-4);
+  EXPECT_NEAR(cluster.header.untabled_output_mw(), 0.125 * (max_unit_count - max_tabled_unit_count),
+              1e-3);
   const double expected_mw = cluster.get_leader().make_switching_context(cluster.now).generation_mw;
   cluster.has_telemetry = false;
   cluster.restart_node(0);

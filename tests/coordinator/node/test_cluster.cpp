@@ -280,6 +280,9 @@ void TestCluster::record_message(const wire::Message& message) {
   if (message.ByteSizeLong() > max_message_size) {
     throw std::length_error(fmt::format("a message has {} bytes", message.ByteSizeLong()));
   }
+  if (message.has_unit_levels()) {
+    unit_levels = message.unit_levels();
+  }
   if (message.has_table_slice()) {
     wire::TableSlice slice;
     slice.ParseFromString(message.table_slice().slice());

@@ -97,6 +97,7 @@ class TestCluster {
 
   // What the coordinators have sent.
   wire::TableHeader header;
+  wire::UnitLevels unit_levels;
   std::vector<wire::TableRow> rows;
   std::string model_hash;
   std::vector<wire::LogKey> acknowledgements;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "common/core/random.hpp"
+#include "model/signatures/response_codec.hpp"
 #include "support/synthetic_model.hpp"
 
 namespace zomara {
@@ -18,6 +20,44 @@ TEST(ResponseModel, RoundTrips) {
   EXPECT_EQ(serialize_response_model(*parsed), content);
 }
 
+TEST(ResponseModel, BothEncodingsKeepEveryBitOfAnyRow) {
+  ResponseModel model = make_synthetic_model();
+  Random random(1);
+  for (IncidentResponse& response : model.incident_responses) {
+    for (SignatureRow& row : response.loss) {
+      row = {static_cast<float>(random.draw_normal()),
+             ShortFloat::round_up(std::exp(10 * random.draw_uniform(-1, 1))),
+             ShortFloat::round_up(std::exp(10 * random.draw_uniform(-1, 1)))};
+      std::ranges::generate(row.loadings, [&] { return static_cast<std::int8_t>(random()); });
+    }
+    for (SignatureRow& row : response.shed) {
+      std::array<float, factor_count> loadings;
+      std::ranges::generate(loadings, [&] { return random.draw_normal(); });
+      row = quantize_row(static_cast<float>(random.draw_normal()), loadings, 0.1F,
+                         RowPrecision::fine);
+    }
+  }
+  const std::string plain = serialize_response_model(model, ModelEncoding::plain);
+  for (const std::string& content : {plain, serialize_response_model(model)}) {
+    const auto parsed = parse_response_model(content);
+    ASSERT_NE(parsed, nullptr);
+    EXPECT_TRUE(serialize_response_model(*parsed, ModelEncoding::plain) == plain);
+    EXPECT_EQ(parse_grid_model(content).value().id(), model.grid.id());
+  }
+}
+
+TEST(ResponseModel, QuantizationErrsByUnderOnePercentOfTheLargestLoading) {
+  const std::array<float, factor_count> loadings{0.3F, -0.017F, 0.11F};
+  for (const RowPrecision precision : {RowPrecision::fine, RowPrecision::coarse}) {
+    const SignatureRow row = quantize_row(-2.345F, loadings, 0.02F, precision);
+    EXPECT_NEAR(row.mean, -2.345, 0.003);
+    EXPECT_NEAR(row.residual.get_value(), 0.02125, 0.00125);
+    for (int factor = 0; factor < factor_count; ++factor) {
+      EXPECT_NEAR(row.scale.get_value() * row.loadings[factor], loadings[factor], 0.003);
+    }
+  }
+}
+
 // Relays and concentrators cache their models on disk.
 TEST(ResponseModel, ReadsTheUnitsOfAModelWithSignaturesAndStepResponses) {
   const auto encode_field = [](const std::string& key, const std::string& value) {
@@ -29,7 +69,7 @@ TEST(ResponseModel, ReadsTheUnitsOfAModelWithSignaturesAndStepResponses) {
   model.incident_responses.clear();
   // Fields 4 and 12 of `GridModel`, and fields 17 and 18 of `BusModel`.
   const std::string content =
-      serialize_response_model(model) +
+      serialize_response_model(model, ModelEncoding::plain) +
       encode_field("\x82\x01",
                    encode_field({4 << 3 | 2}, source) + encode_field({12 << 3 | 2}, source)) +
       encode_field("\x8a\x01", std::string(100, 1)) + encode_field("\x92\x01", std::string(100, 1));

@@ -139,7 +139,7 @@ TEST_F(ModelBuilder, ModelOfTheLargestGridFitsItsMessages) {
   while (model.grid.units_size() < std::ssize(grid.units)) {
     *model.grid.add_units() = model.grid.units(0);
   }
-  EXPECT_LE(serialize_response_model(model).size(), max_model_chunk_count * model_chunk_size);
+  EXPECT_LE(serialize_response_model(model, ModelEncoding::plain).size(), max_model_size);
 }
 
 }  // namespace

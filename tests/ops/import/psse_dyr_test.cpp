@@ -172,7 +172,7 @@ TEST_F(PsseImport, RefusesTooManyGeneratorsBeforeItReadsTheirModels) {
   }
   raw.insert(raw.find('\n', raw.find("BEGIN GENERATOR")) + 1, generators);
   dyr = "'";
-  EXPECT_INPUT_ERROR(import_case(), "the main island must have 1 to 500 generators, got 50");
+  EXPECT_INPUT_ERROR(import_case(), "the main island must have 1 to 640 generators, got 64");
 }
 
 TEST_F(PsseImport, EquivalentMachineKeepsItsInertiaAndDamping) {

@@ -42,7 +42,7 @@ class ModelDirectoryTest : public testing::Test {
     Outbox chunks;
     model.answer_request({}, requests.front().message->model_request(), chunks);
     for (const OutgoingMessage& chunk : chunks) {
-      model_count += fetchers[index].add_chunk(chunk.message->model_chunk()) ? 1 : 0;
+      model_count += fetchers[index].add_chunk(now, chunk.message->model_chunk()) ? 1 : 0;
     }
   }
 

@@ -1,0 +1,36 @@
+#include "concentrator/decision/closed_loop.hpp"
+#include "support/lattice_grid.hpp"
+
+namespace zomara {
+namespace {
+
+/// The grid has 80 units, of which a table header lists 64.
+Verdict run_on_lattice(std::string_view events) {
+  return FleetRig(parse_scenario(fmt::format("seed = 706000001\nduration_s = 14\n"
+                                             "system = {{backup_trip = true}}\nevent = [{}]",
+                                             events),
+                                 "case.toml", std::make_shared<Grid>(make_lattice_grid(20))))
+      .run_scenario();
+}
+
+TEST(LargeGrid, RelievesALossWithNoUnitThoughSomeUnitsAreInNoHeader) {
+  const Verdict verdict =
+      run_on_lattice("{at_s = 3.11, type = 'generation_loss', substation = 'S150', mw = 100}");
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 350);
+}
+
+TEST(LargeGrid, RelievesATripBesideABlockOfSilentSubstations) {
+  // These are 10% of the substations, and include that of the unit, whose meter fails with it.
+  std::vector<std::string> names;
+  for (int bus = 170; bus < 250; bus += 2) {
+    names.push_back(fmt::format("S{}", bus));
+  }
+  EXPECT_THAT(run_on_lattice(fmt::format("{{at_s = 1, type = 'crash', relays = 'substation:{}'}},"
+                                         "{{at_s = 3.11, type = 'unit_trip', unit = 'G0'}}",
+                                         fmt::join(names, ","))),
+              HoldsPromises());
+}
+
+}  // namespace
+}  // namespace zomara
