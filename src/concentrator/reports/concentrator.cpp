@@ -99,6 +99,7 @@ class Concentrator::Implementation {
       is_valid = monitor_.handle_update(now.grid, sender.index, message.fact_update(), outbox);
     } else if (message.has_line_positions()) {
       is_valid = monitor_.handle_line_positions(now.grid, sender, message.line_positions());
+      accepted_position_count_ += is_valid ? 1 : 0;
     } else if (message.has_meter_reading()) {
       is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }
@@ -269,6 +270,7 @@ class Concentrator::Implementation {
     set_counter("reports_rejected", rejected_report_count_);
     set_counter("meter_readings_accepted", accepted_reading_count_);
     set_counter("meter_readings_rejected", rejected_reading_count_);
+    set_counter("line_positions_accepted", accepted_position_count_);
     set_counter("messages_rejected", rejected_message_count_);
     set_counter("table_slices_received", slice_count_);
     set_counter("table_resends", tables_.get_resend_count());
@@ -306,6 +308,7 @@ class Concentrator::Implementation {
   std::uint64_t rejected_report_count_ = 0;
   std::uint64_t accepted_reading_count_ = 0;
   std::uint64_t rejected_reading_count_ = 0;
+  std::uint64_t accepted_position_count_ = 0;
   std::uint64_t rejected_message_count_ = 0;
 };
 

@@ -79,6 +79,8 @@ def check_statuses(deployment):
         deployment.breaker_servers[0].is_line_open.value = is_open
         wait_until(f"the line's is_open is {is_open}",
                    lambda: list_open_lines(deployment) == [deployment.line] * is_open)
+    wait_until("a concentrator has accepted the line's position", lambda: re.search(
+        r'event="line_positions_accepted",node="\S+"} [1-9]', deployment.read_metrics()))
     # Each frame has arrived twice.
     assert not count_rejections(deployment)
 
