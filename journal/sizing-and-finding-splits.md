@@ -28,6 +28,7 @@ Broken survivable scenarios in the rig, of 385 (seeds 1000 to 1899 with a networ
 | The voltage rule sheds nothing in a surplus, and a split counts as a step that must settle | 55 to 45 broken among those that are not survivable |
 | For 1.6 s the new island's models count as upset, and steps as following a fault | 64 to 56 with no meters. Each alone: 60 (at 0.4 s) and 64 |
 | Undo a trip that leaves its island unbalanced | One test shed 216% without it. No change in the sweep |
+| Prefer the imbalance to an import that is twice as uncertain and not significantly different | 13 to 10 of the 43 that it affects, with no meters. None with meters |
 | Line positions on every line | 46 to 32. Median relief of urgent imports 204 to 138 ms |
 | A recovery shed counts whole feeders, opens nothing in a surplus, and avoids the maximum | 62 to 41 of 302 with a small island (also seeds from 10000), and 9 collapses to 6. Without the last part, 58 and 11 |
 

@@ -8,6 +8,9 @@ namespace {
 /// In MW s/Hz. A machine of 100 kVA has more.
 constexpr double min_inertia = 0.01;
 
+/// An uncertain import counts only if it differs from the imbalance by this many standard errors.
+constexpr double swing_sigmas = 3;
+
 /// Two buses of one island differ by their swing, and by the fall in one sample.
 constexpr float max_neighbor_difference_hz = 0.1F;
 
@@ -85,7 +88,11 @@ void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& defi
   const double safe_mw = imbalance.mean_mw + schedule_.get_safe_surplus_mw(inertia);
   // An import omits what an unfinished incident has left.
   PowerEstimate size = imbalance;
-  if (!follows_loss) {
+  // Models measure a swinging import less exactly than setpoints give the imbalance.
+  const bool is_import_uncertain =
+      import.sigma_mw > 2 * imbalance.sigma_mw &&
+      std::abs(import.mean_mw - imbalance.mean_mw) < swing_sigmas * import.sigma_mw;
+  if (!follows_loss && !is_import_uncertain) {
     size.mean_mw = std::min(std::clamp(imbalance.mean_mw, import.mean_mw - import.sigma_mw / 2,
                                        import.mean_mw + import.sigma_mw / 2),
                             safe_mw);
