@@ -37,9 +37,12 @@ constexpr int unread_spread_count = count_samples(500ms);
 constexpr int evaluation_period_count = count_samples(100ms);
 
 /// How much more than its tabled load a cut of `cut_mw` may remove.
-double sum_error_mw(std::span<const LedgerEntry> entries, double cut_mw) {
+double sum_error_mw(std::span<const LedgerEntry> entries, double cut_mw, bool has_reservation) {
   double error_mw = 0;
   for (const LedgerEntry& entry : entries) {
+    if (entry.state == FeederState::silent && !has_reservation) {
+      continue;
+    }
     error_mw += cut_mw > 0 ? entry.error_mw : 0;
     cut_mw -= entry.load_mw;
   }
@@ -209,8 +212,8 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
              is_under_shed(request.limit_mw - progress.reserved_mw, net.mean_mw)) {
     request.limit_mw = std::min(request.limit_mw, net.mean_mw);
   }
-  request.limit_mw -=
-      std::min(sum_error_mw(entries, deficit_mw), add_tolerance(deficit_mw) - deficit_mw);
+  request.limit_mw -= std::min(sum_error_mw(entries, deficit_mw, request.reach_mw.has_value()),
+                               add_tolerance(deficit_mw) - deficit_mw);
   if (progress.expected_mw > 0 &&
       request.target_mw - progress.expected_mw < min_shortfall_share * deficit_mw) {
     request.target_mw = 0;

@@ -34,6 +34,30 @@ TEST(ClosedLoop, RecoversFromARampOfUndetectedStepsWithNoMeters) {
   EXPECT_THAT(FleetRig(scenario).run_scenario(), HoldsPromises());
 }
 
+TEST(ClosedLoop, SpendsNoToleranceOnTheLoadOfCrashedRelaysThatItReplaces) {
+  const Scenario scenario = parse_scenario(R"(
+      seed = 701004118
+      duration_s = 14
+      system = {unit_meters = false, backup_trip = false}
+      plant = {load_voltage_exponent = 0.913}
+      event = [{at_s = 2.445, type = 'crash', relays = 'rank:1-46'},
+               {at_s = 3.119, type = 'generation_loss', substation = 'S08', mw = 40}])",
+                                           "case.toml");
+  EXPECT_THAT(FleetRig(scenario).run_scenario(), HoldsPromises());
+}
+
+TEST(ClosedLoop, OpensNothingForAResistiveFaultFarFromUnmeteredGeneration) {
+  for (const std::string_view substation : {"S11", "S25", "S27"}) {
+    EXPECT_THAT(run_events(fmt::format(
+                    "{{at_s = 1.579, type = 'short_circuit', substation = '{}', "
+                    "resistance_pu = 1, duration_s = 0.12}},"
+                    "{{at_s = 3.9, type = 'generation_loss', substation = 'S16', mw = 126}}",
+                    substation)),
+                HoldsPromises())
+        << substation;
+  }
+}
+
 TEST(ClosedLoop, FindsAnUnmeteredTripByPlayback) {
   const Verdict verdict = run_events(largest_trip, false);
   ASSERT_THAT(verdict, HoldsPromises());
