@@ -24,7 +24,11 @@ The first version of the lag took a sag's low reading for one, and shed 47 to 86
 | The error of a sum of steps was used without the insignificant steps' share of its mean | Those steps correct the released ones by their covariance | `loss-inside-silent-substations` 88% | 96% |
 | A relay that was heard again in a sag corrected its load by a factor of up to 2 | The correction waits for a normal voltage | `relays-return-in-sag`: 10.5 MW for 19.6 | 19.6 MW |
 | Five swinging buses were excluded as faulty sensors | Many buses with small errors are a swing, with no jump too | `loss-at-power-station-is-oversized`: sized at 110 MW of 155 | 153 MW |
+| An undetected ramp passed for line losses of several times their nameplate, which the next trip then removed | The coefficient stays within its physical range | `events_faults` 701008095: 111%, with a step of 30 MW that was none | 101% |
 | A ramp's drift between its steps entered no step | It belongs to the step before it | `events` ramps, full: p90 relief 646 ms | 147 ms |
+
+Large losses near the two largest stations are still sized up to 13% too high, by the error of their line losses (`series-of-losses-is-oversized`). A step's Mvar measure R/X, which halves the error of the
+line losses (0.37 to 0.19 of them, in 92 losses). Used in the filter, that took the 95th percentile of 100 sizes from 4.7 to 3.9% and fixed none of three failures, so it was dropped.
 
 ### The swing of the models averages out
 
@@ -58,6 +62,7 @@ the zone has a unit: its model sees an interpolated jump, which is smaller than 
 | Two unresolved steps 0.9 s apart were -60 and +73 MW | They merge at any distance | `short_circuits` 701004081, basic: 34 MW with no loss | None |
 | A voltage that slid under a held loss was ignored after a trip, and silent load stayed reserved | The slide counts in a fault, and ends the reservation | `trip-after-held-loss`, basic, collapsed in the rig | Held in the rig; the study still collapses |
 | One coefficient for all lines made a source's line losses too certain | 20% of their change is added to its error | `relief_second` 701002102: 110.5% | Held |
+| The error of silent relays' load lowered the limit after they had been replaced | It counts only while they are reserved | 8 losses of 25 to 70 MW, basic: 86 to 89% | 6 hold |
 | Frames waited at most 0.6 s for an overloaded fleet | 1 s, as long as a table arms a late relay | `severely-overloaded-relay-hosts`, full: a collapse | 48.71 Hz and 104% |
 
 Three attempts failed. To release a doubtful trip only after a matching fall of frequency removed the same collapses, but its wait of 100 ms took three station trips in 135 under 48.8 Hz.

@@ -28,6 +28,9 @@ constexpr double lasting_share = 0.3;
 /// An oscillation takes at least this long to reach its amplitude.
 constexpr double min_growth_count = count_samples(1s);
 
+/// R/X is uniform in its range, and the reactances add a little to that.
+constexpr double max_loss_sigmas = 2;
+
 constexpr double unbounded_sigma_mw = 1e4;
 
 template <bool has_oscillation>
@@ -130,6 +133,11 @@ LevelFit run_filter(std::span<const BalanceEquation> equations, std::span<const 
   }
   apply_jumps(std::numeric_limits<int>::max());
 
+  // An undeclared ramp can pass for line losses that no line has, and so enter every later jump.
+  constexpr Eigen::Index loss_state = BalanceEquation::line_loss;
+  const double excess =
+      means[loss_state] - std::clamp(means[loss_state], -max_loss_sigmas, max_loss_sigmas);
+  means -= covariance.col(loss_state) * (excess / covariance(loss_state, loss_state));
   fit.jumps_mw = means.tail(std::ssize(jumps));
   fit.covariance = covariance.bottomRightCorner(std::ssize(jumps), std::ssize(jumps));
   return fit;

@@ -74,6 +74,16 @@ TEST(FitLevels, ASwingOfTheModelsAveragesOutFasterThanALastingError) {
             fit_sigma_mw(&BalanceEquation::model_error_mw) / 2);
 }
 
+TEST(FitLevels, ARampBeforeAJumpIsNoImpossibleLineLoss) {
+  std::vector<BalanceEquation> equations(40, {.is_valid = true, .noise_mw = 0.1});
+  for (int index = 0; index < 40; ++index) {
+    // The surplus rises ten times as fast as the term, and stays when that falls by 3 MW.
+    equations[index].surplus_mw = 0.5 * std::min(index, 19);
+    equations[index].terms_mw[BalanceEquation::line_loss] = index < 20 ? 2.05 + 0.05 * index : 0;
+  }
+  EXPECT_LT(fit_levels(equations, jumps).sum_jumps(0, 1).mean_mw, 10);
+}
+
 TEST(FitLevels, InvalidEquationsSizeNothing) {
   std::vector<BalanceEquation> equations = make_step();
   for (BalanceEquation& equation : std::span(equations).subspan(20)) {
