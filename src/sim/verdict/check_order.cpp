@@ -97,9 +97,11 @@ void check_arming(const RecordIndex& run, const TableCommitRow& table, Violation
       continue;
     }
     const bool was_open = run.has_position(row.feeder, true, start_s - rejoin_time_s, end_s + 0.1);
+    // An island whose last machine trips keeps its row, and has a frequency of 0.
     const bool was_energized =
         run.islands.is_energized(run.get_bus(row.feeder), start_s - rejoin_time_s) &&
-        run.islands.is_energized(run.get_bus(row.feeder), end_s);
+        run.islands.is_energized(run.get_bus(row.feeder), end_s) &&
+        run.get_frequency_range(start_s - rejoin_time_s, end_s, run.get_bus(row.feeder)).min_hz > 0;
     if (!was_open && was_energized && !run.has_fault(row.feeder, start_s, end_s)) {
       violations.add_violation("not_armed", "version {} does not arm healthy feeder {}",
                                to_index(table.version), run.get_name(row.feeder));

@@ -64,6 +64,17 @@ TEST_F(IslandVerdict, ImportIsTheDeficitAndOrderHoldsWithinTheIsland) {
   EXPECT_THAT(format_verdict(verdict), testing::HasSubstr("S1 (1 of 2 buses)\n  surplus 30.0 MW"));
 }
 
+TEST_F(IslandVerdict, TableNeedNotArmAFeederWhoseIslandHasLostItsLastMachine) {
+  record.tables.push_back({TableVersion{999}, 60, 60.1});
+  record.rankings[TableVersion{999}] = get_ranking();
+  record.rankings[TableVersion{999}][0].state = RankingState::silent;
+  EXPECT_THAT(list_violation_kinds(), testing::Contains("not_armed"));
+  set_island_frequency(1, 55, 100, 0);
+  EXPECT_THAT(list_violation_kinds(), testing::Contains("not_armed"));
+  set_island_frequency(0, 55, 100, 0);
+  EXPECT_THAT(list_violation_kinds(), testing::Not(testing::Contains("not_armed")));
+}
+
 TEST_F(IslandVerdict, SurplusIslandShedsNothingEvenWithNoNetwork) {
   add_opening(0, 40.3, 0.5);
   EXPECT_EQ(list_violation_kinds(), Kinds{"over_shed"});
