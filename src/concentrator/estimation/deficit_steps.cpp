@@ -48,6 +48,21 @@ double find_lowest_voltage_pu(const BalanceHistory& history, const PowerStep& st
   return lowest_pu;
 }
 
+/// Line losses hardly depend on where in a few adjacent buses a source is. But buses with no relay
+/// can join most of a grid into one zone, and there the source is where the phase jumps most.
+Eigen::Index find_source_bus(const BalanceHistory& history, const PowerStep& step,
+                             const std::vector<std::size_t>& zone) {
+  constexpr std::size_t max_local_bus_count = 40;
+  Eigen::Index index = 0;
+  if (zone.size() > max_local_bus_count) {
+    const Eigen::VectorXd jumps_rad =
+        std::copysign(1.0, step.size.mean_mw) *
+        compute_phasor_changes(history, step.before_index, step.last_index + 1).imag();
+    jumps_rad(zone).minCoeff(&index);
+  }
+  return static_cast<Eigen::Index>(zone[index]);
+}
+
 }  // namespace
 
 void DeficitEstimator::begin_step(Kind kind, SampleIndex first_index) {
@@ -184,8 +199,10 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
       (flow_mw > min_small_flow_share * get_resolution_mw() || size_mw < get_resolution_mw()) &&
       flow_mw < max_flow_share * size_mw &&
       flows_mw.maxCoeff() < max_other_flow_share * (flow_mw + moved_mw - size_mw);
+  const Eigen::Index source_bus =
+      find_source_bus(recorder_.get_history(), step, residuals.list_zone(bus));
   if (flow_mw > min_flow_share / 2 * size_mw) {
-    step.likely_bus = bus;
+    step.likely_bus = source_bus;
   }
   step.may_be_trip = false;
   for (std::size_t unit = 0; is_located && unit < grid_->units.size(); ++unit) {
@@ -201,11 +218,11 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
   const bool is_source = !step.has_trip && step.size.mean_mw > 0 && flow_mw > get_resolution_mw() &&
                          flows_mw.maxCoeff() < max_other_flow_share * flow_mw;
   step.site_mw = is_source && other_supply_mw > get_resolution_mw()
-                     ? estimate_site_mw(recorder_.get_context(), step, bus,
+                     ? estimate_site_mw(recorder_.get_context(), step, source_bus,
                                         is_located ? size_mw : flow_mw, other_supply_mw)
                      : 0;
-  step.source =
-      is_source ? test_source_flows(recorder_.get_context(), step, bus) : SourceEvidence::unknown;
+  step.source = is_source ? test_source_flows(recorder_.get_context(), step, source_bus)
+                          : SourceEvidence::unknown;
   step.may_return = find_lowest_voltage_pu(recorder_.get_history(), step) < fault_voltage_ratio;
 }
 

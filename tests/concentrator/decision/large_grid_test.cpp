@@ -4,12 +4,13 @@
 namespace zomara {
 namespace {
 
-/// The grid has 80 units, of which a table header lists 64.
-Verdict run_on_lattice(std::string_view events) {
+/// By default the grid has 80 units, of which a table header lists 64.
+Verdict run_on_lattice(std::string_view events, std::uint32_t side_count = 20) {
   return FleetRig(parse_scenario(fmt::format("seed = 706000001\nduration_s = 14\n"
                                              "system = {{backup_trip = true}}\nevent = [{}]",
                                              events),
-                                 "case.toml", std::make_shared<Grid>(make_lattice_grid(20))))
+                                 "case.toml",
+                                 std::make_shared<Grid>(make_lattice_grid(side_count))))
       .run_scenario();
 }
 
@@ -30,6 +31,14 @@ TEST(LargeGrid, RelievesATripBesideABlockOfSilentSubstations) {
                                          "{{at_s = 3.11, type = 'unit_trip', unit = 'G0'}}",
                                          fmt::join(names, ","))),
               HoldsPromises());
+}
+
+TEST(KnownIssueLargeGrid, LossWithinTheNoiseOfTheBalanceIsNotShed) {
+  const Verdict verdict =
+      run_on_lattice("{at_s = 3.11, type = 'generation_loss', substation = 'S150', mw = 11}", 30);
+  EXPECT_FALSE(verdict.is_passed());
+  EXPECT_EQ(verdict.incidents.at(0).shed_mw, 0);
+  EXPECT_GT(verdict.incidents.at(0).nadir_hz, 49.8);
 }
 
 }  // namespace
