@@ -30,7 +30,7 @@ std::vector<std::uint32_t> list_feeder_buses(const Grid& grid) {
     buses.push_back(to_index(feeder.bus));
   }
   std::ranges::sort(buses);
-  buses.erase(std::ranges::unique(buses).begin(), buses.end());
+  buses.erase(std::unique(buses.begin(), buses.end()), buses.end());
   return buses;
 }
 

@@ -35,7 +35,7 @@ TEST(LargeGrid, RelievesATripBesideABlockOfSilentSubstations) {
 
 TEST(KnownIssueLargeGrid, LossWithinTheNoiseOfTheBalanceIsNotShed) {
   const Verdict verdict =
-      run_on_lattice("{at_s = 3.11, type = 'generation_loss', substation = 'S150', mw = 11}", 30);
+      run_on_lattice("{at_s = 3.11, type = 'generation_loss', substation = 'S150', mw = 11}", 40);
   EXPECT_FALSE(verdict.is_passed());
   EXPECT_EQ(verdict.incidents.at(0).shed_mw, 0);
   EXPECT_GT(verdict.incidents.at(0).nadir_hz, 49.8);
