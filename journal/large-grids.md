@@ -15,7 +15,7 @@ Grids are from `generate_island.py` with the seeds 706000100, 706000400, 7060001
 | Simulate the whole grid, and fit only 128 groups of buses | Not built. The steps alone would take 25 s at 2,000 buses |
 | Send a small network to each host, and train there | Not built. Each host would spend a core-second just after a trip |
 | Short-circuit the strongest lines until few buses remain | Not built. It makes the network stiffer, and so biases every swing |
-| A Ward equivalent of 64 buses, and 128 groups | Kept: 2.5 to 2.8 s at 400 to 2,000 buses |
+| A Ward equivalent of 64 buses, and 128 groups | Kept: 2.0 to 2.9 s at 400 to 2,000 buses |
 
 The equivalent keeps the buses of the 16 largest units, and then each bus that most reduces the angles that all load and generation drive against the kept ones.
 That is a pivoted Cholesky factorization of the impedance matrix, which also gives the interpolation weights and the distances for the groups. The exact reduction is
@@ -68,8 +68,14 @@ as unmetered generation. I found this through the closed-loop test rig, whose mo
 
 The first four together took the median sample from 16 to 8 ms, of which about half is merging the readings.
 
+## Zones that span the grid
+
+ACTIVSg500 has no relay at 300 of its buses, so the whole grid is one zone, and ACTIVSg2000 has one of 1,106 buses. A lost source was put at the bus that names the zone. Its line losses were then wrong, and 112% and 137% were shed
+in two runs on ACTIVSg2000. In a zone of over 40 buses it is now put where the phase jumps most: 101% and 104%. One of two losses on ACTIVSg500 that had waited 620 ms then took 135 ms. Smaller zones keep their bus, so the built-in grid is unchanged.
+Eliminating buses with no injection from the network, in place of merging them, would be the better design.
+
 ## What remains
 
-- With a tenth of the substations silent, a loss with no unit is relieved after 1.24 s in about half of the runs. Its standard error of 4%, times 2.5, leaves no tolerance for the reserved load.
-- ACTIVSg500 has no relay at 300 of its buses, so the whole grid is one zone. The flows then cannot tell a lost source from a resistive fault, and it waits 500 ms. Eliminating buses with no injection
-  from the network, in place of merging them, should fix that.
+- With a tenth of the substations silent, a loss with no unit is relieved after 1.24 s in about a third of the runs. Its standard error of 4%, times 2.5, leaves no tolerance for the reserved load.
+- With no network, the 400-substation grid shed 1 and 32 MW five seconds after two short circuits at power stations, and nothing with `standalone_loss_mw` at 200. A lattice of the same load does not show it, so it has no test.
+- Relays with no network sized four trips of 107 to 596 MW there within 1%, in 0.39 s.
