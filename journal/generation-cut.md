@@ -28,6 +28,9 @@ The exporting island in those scenarios, which guided the work:
 
 In the collapses that were read, one machine remains and its surplus is too large for any runback, or machines slip poles.
 
+On fresh seeds from 703300000, with every unit armed to trip, 58 of 91 collapses were avoided, and 39 of those islands kept their limits. No trip was needless in 113 islands.
+One island that slipped poles went from an excursion to a collapse.
+
 | Runback leaves the governors | Trip at | Scenarios of 292 that keep every promise |
 |---|---|---|
 | Nothing | 50.9 Hz | 119 |

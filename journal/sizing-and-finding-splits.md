@@ -43,6 +43,12 @@ Broken survivable scenarios in the rig, of 385 (seeds 1000 to 1899 with a networ
   With one false position, 11 of about 150 line trips became splits. Now all lines of the cut must have opened together, and none did.
 - **Comparing only the ends of the long window** declared a split when another line had opened at its start.
 - **Waiting for the long window** at a concentrator's start let the estimator reject one island's buses first. It took the jump of their models for trips of 81 MW.
+- **Waiting 0.44 s before replacing silent relays** in a new island, because those that run open at once in a fast fall. It avoided one of three such collapses in studies, and broke two more of 55 in the rig.
+
+## On fresh seeds
+
+The rig broke 50 of 586 survivable splits with meters (from seed 100000), with 2 avoidable collapses. Relief of 231 large imports was 206 ms at the median and 381 ms at p90, and 20 took over
+500 ms or never came. [Whole studies](../docs/islands.md#results) break more, because cut-off relays and fixed stages open too.
 
 ## The older rules
 
