@@ -65,7 +65,9 @@ export function writeBatteryIsland(stateDirectory: string) {
 
 /** Makes the stand-in's grid two areas of eight feeders, which the line Tie joins. */
 export function writeTwoAreas(stateDirectory: string) {
-  cpSync(`${buildDirectory}/../tests/data/two-areas`, `${stateDirectory}/grid`, { recursive: true });
+  cpSync(`${buildDirectory}/../tests/data/two-areas`, `${stateDirectory}/grid`, {
+    recursive: true,
+  });
   writeDeployment(stateDirectory, 50);
 }
 
