@@ -55,14 +55,14 @@ async function restoreIslands(page: Page, standIn: StandIn) {
 
   await waitForHoldTime(standIn, "North");
   const southOpenCount = findIsland(standIn, "South")!.fleet.open_count;
-  await page.getByLabel("Island").selectOption("North");
+  await page.getByRole("combobox", { name: "Island" }).selectOption("North");
   await expectText(getPanel(page, "2. Review the open feeders"), /\b1 row/);
   await confirmCommand(page, "Restore");
   await expect.poll(() => findIsland(standIn, "North")?.fleet.open_count).toBe(0);
   expect(findIsland(standIn, "South")!.fleet.open_count).toBe(southOpenCount);
 
   await waitForHoldTime(standIn, "South");
-  await page.getByLabel("Island").selectOption("South");
+  await page.getByRole("combobox", { name: "Island" }).selectOption("South");
   await expectText(getPanel(page, "2. Review the open feeders"), /South|Port/);
   await saveScreenshot(page, "island-restore");
   await confirmCommand(page, "Restore");
@@ -114,6 +114,7 @@ test(
   async () => {
     const page = await openPage();
     const standIn = await startStandIn(writeTwoAreas);
+    await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
     await signIn(page, standIn.urls[0]!, standIn.token);
     await splitGrid(page, standIn);
     await restoreIslands(page, standIn);

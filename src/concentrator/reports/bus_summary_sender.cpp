@@ -51,6 +51,12 @@ void BusSummarySender::add_reports(BusReports& reports, BusState& bus) {
 void BusSummarySender::send_summary(GridTime now, const Shard& shard,
                                     const std::string& bus_islands,
                                     std::span<const NodeId> coordinators, Outbox& outbox) {
+  for (std::size_t first = 0; first < bus_islands.size(); first += max_island_bus_count) {
+    const std::shared_ptr<wire::Message> division = make_summary(now);
+    division->mutable_bus_summary()->set_first_bus(first);
+    division->mutable_bus_summary()->set_bus_islands(bus_islands.substr(first, max_island_bus_count));
+    send_to_each(coordinators, division, outbox);
+  }
   std::vector<BusReports> bus_reports(buses_.size());
   for (const ServedFeeder& feeder : shard.get_feeders()) {
     const Report& report = feeder.report;
@@ -83,13 +89,6 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard,
     }
   }
   if (!message->bus_summary().buses().empty()) {
-    send_to_each(coordinators, message, outbox);
-  }
-  for (std::size_t first = 0; first < bus_islands.size(); first += max_island_bus_count) {
-    message = make_summary(now);
-    message->mutable_bus_summary()->set_first_bus(first);
-    message->mutable_bus_summary()->set_bus_islands(
-        bus_islands.substr(first, max_island_bus_count));
     send_to_each(coordinators, message, outbox);
   }
 }

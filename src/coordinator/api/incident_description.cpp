@@ -95,6 +95,28 @@ void add_rankings(const CommittedState& state, const stored::Incident& stored,
   }
 }
 
+/// `incident` has its openings.
+void add_islands(const Grid& grid, const stored::Incident& stored, IncidentReport& incident) {
+  std::vector<std::size_t> bus_islands(grid.buses.size());
+  for (const stored::IncidentIsland& island : stored.islands()) {
+    for (const std::uint32_t bus : island.buses()) {
+      bus_islands.at(bus) = incident.islands.size();
+    }
+    incident.islands.push_back({grid.buses.at(island.buses().at(0)).name,
+                                static_cast<std::size_t>(island.buses_size()), island.is_dead()});
+  }
+  for (const Feeder& feeder : grid.feeders) {
+    incident.feeder_islands.push_back(bus_islands[to_index(feeder.bus)]);
+  }
+  for (const stored::UnitLoss& loss : stored.losses()) {
+    incident.islands[bus_islands[to_index(grid.units.at(loss.unit()).bus)]].loss_mw +=
+        loss.output_mw();
+  }
+  for (const ReportedOpening& opening : incident.openings) {
+    incident.islands[incident.feeder_islands[to_index(opening.feeder)]].shed.add_opening(opening);
+  }
+}
+
 }  // namespace
 
 std::optional<ReportedReason> describe_reason(const Grid& grid, const wire::LogRecord& record) {
@@ -140,6 +162,9 @@ IncidentReport summarize_incident(const ApiRequest& request, const stored::Incid
   for (const LogEntry* entry :
        list_incident_openings(request.coordinator.get_state().log, stored)) {
     incident.openings.push_back(describe_opening(request, *entry, onset));
+  }
+  if (!stored.islands().empty()) {
+    add_islands(request.grid, stored, incident);
   }
   if (const auto earliest_onset = find_undated_onset(stored, incident)) {
     incident.title =

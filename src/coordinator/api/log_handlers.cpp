@@ -72,6 +72,14 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
       {"shed_mw", round_value(shed.mw)},
       {"battery_mw", round_value(report.sum_battery_mw())},
       {"unit_actions", encode_array(report.unit_actions, encode_action)},
+      {"islands", encode_array(report.islands,
+                               [](const ReportedIsland& island) -> Json {
+                                 return {{"island", island.name},
+                                         {"substation_count", island.bus_count},
+                                         {"is_dead", island.is_dead},
+                                         {"loss_mw", round_value(island.loss_mw)},
+                                         {"shed_mw", round_value(island.shed.mw)}};
+                               })},
       {"estimated_count", shed.estimated_count},
       {"unknown_count", shed.unknown_count},
       {"customer_count", customer_count}};

@@ -62,6 +62,11 @@ void add_fleet_metrics(const SystemSummary& summary, GridTime now, Scrape& scrap
   scrape.add_gauge("connected_load_watts", "Load of closed feeders.", fleet.connected_mw * 1e6);
   scrape.add_gauge("shed_load_watts", "Load that open feeders carried.", fleet.shed_mw * 1e6);
   scrape.add_gauge("shed_customers", "Customers on open feeders.", fleet.shed_customer_count);
+  scrape.add_gauge("dark_customers", "Customers on open feeders or in dead substations.",
+                   fleet.dark_customer_count);
+  scrape.add_gauge(
+      "islands", "Live islands.",
+      std::ranges::count(summary.context.islands.islands, false, &GridIsland::is_dead));
   scrape.add_gauge("log_complete", "1 if the event log is confirmed complete.",
                    summary.is_log_complete);
 }

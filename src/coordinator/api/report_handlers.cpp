@@ -22,6 +22,16 @@ PromiseState to_state(bool is_held) { return is_held ? PromiseState::held : Prom
 /// an error only if frequency failed in the same direction.
 PromiseResult judge_shed(const IncidentReport& incident, bool was_frequency_low,
                          bool was_frequency_high) {
+  if (incident.islands.size() > 1) {
+    std::string detail =
+        "The grid was divided, and telemetry does not give what each island had imported.";
+    for (const ReportedIsland& island : incident.islands) {
+      detail += fmt::format(" Island {}{} shed {} MW, and lost {:.1f} MW of units.", island.name,
+                            island.is_dead ? ", which was dead," : "", format_total_mw(island.shed),
+                            island.loss_mw);
+    }
+    return {"1 shed", PromiseState::unknown, detail};
+  }
   if (incident.losses.empty()) {
     return {"1 shed", PromiseState::unknown,
             "No unit tripped, so telemetry does not give the deficit."};

@@ -33,6 +33,7 @@ bool BusMonitor::add_summary(GridTime now, std::uint32_t concentrator,
     return false;
   }
   const GridTime sent_time = to_grid_time(summary.sent_ns());
+  newest_time_ = std::max(newest_time_, sent_time);
   if (Division& division = divisions_.at(concentrator); !summary.bus_islands().empty() &&
                                                         sent_time >= division.sent_time &&
                                                         summary.first_bus() < buses_.size()) {
@@ -68,12 +69,12 @@ BusSupply BusMonitor::get_supply(GridTime now, BusId bus) const {
   return state.dead_time > state.voltage_time ? BusSupply::dead : BusSupply::live;
 }
 
-bool BusMonitor::is_split_at(GridTime now, const Line& line) const {
+bool BusMonitor::is_split_at(const Line& line) const {
   const std::size_t from = to_index(line.from_bus);
   const std::size_t to = to_index(line.to_bus);
   return std::ranges::any_of(divisions_, [&](const Division& division) {
     const std::string& indexes = division.bus_islands;
-    return now - division.sent_time <= reading_timeout && std::max(from, to) < indexes.size() &&
+    return newest_time_ - division.sent_time <= reading_timeout && std::max(from, to) < indexes.size() &&
            indexes[from] != indexes[to] && indexes[from] != unknown_island &&
            indexes[to] != unknown_island;
   });

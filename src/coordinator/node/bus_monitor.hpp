@@ -27,7 +27,7 @@ class BusMonitor {
 
   /// True if any concentrator has the ends of `line` in different islands. One that has restarted
   /// may not have found the split yet.
-  bool is_split_at(GridTime now, const Line& line) const;
+  bool is_split_at(const Line& line) const;
 
   /// Sets the members of `island` that describe the frequency of its buses.
   void describe_frequency(GridTime now, GridIsland& island) const;
@@ -51,6 +51,8 @@ class BusMonitor {
     std::string bus_islands;
   };
 
+  /// Of any summary. A division ends only when later summaries lack it, and not in an outage.
+  GridTime newest_time_;
   std::vector<BusState> buses_;
   std::vector<Division> divisions_;  ///< By concentrator.
 };

@@ -101,6 +101,21 @@ void IncidentRecorder::add_trigger(GridTime now, GridTime time) {
   }
 }
 
+void IncidentRecorder::add_islands(GridTime now, const IslandMap& map) {
+  if (!current_ || now > to_grid_time(current_->end_ns()) || !map.is_divided() ||
+      std::ssize(map.islands) < current_->islands_size()) {
+    return;
+  }
+  current_->clear_islands();
+  for (const GridIsland& island : map.islands) {
+    stored::IncidentIsland& entry = *current_->add_islands();
+    entry.set_is_dead(island.is_dead);
+    for (const BusId bus : island.buses) {
+      entry.add_buses(to_index(bus));
+    }
+  }
+}
+
 void IncidentRecorder::add_openings(GridTime now) {
   const std::vector<LogEntry>& entries = state_.log.get_entries();
   std::vector<GridTime> times;

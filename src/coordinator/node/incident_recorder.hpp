@@ -7,6 +7,7 @@
 
 #include "coordinator/node/frequency_monitor.hpp"
 #include "coordinator/state/store_mirror.hpp"
+#include "coordinator/switching/island_map.hpp"
 #include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
@@ -29,6 +30,9 @@ class IncidentRecorder {
 
   /// Records what a unit's meter has shown in one second. A new command starts an incident.
   void add_unit_action(GridTime now, const stored::UnitAction& action);
+
+  /// Records the present islands in the incident that is in progress, if there is one.
+  void add_islands(GridTime now, const IslandMap& map);
 
   /// For the leader: adds the oldest incident that the store lacks. One that is in progress is
   /// written repeatedly, so that it survives the loss of every coordinator.

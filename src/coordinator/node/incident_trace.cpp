@@ -123,6 +123,9 @@ void merge_incident(const stored::Incident& other, stored::Incident& incident) {
   for (const stored::UnitAction& action : other.unit_actions()) {
     merge_unit_action(action, incident);
   }
+  if (other.islands_size() > incident.islands_size()) {
+    *incident.mutable_islands() = other.islands();
+  }
   add_samples(other.trace(), incident);
 }
 

@@ -25,8 +25,7 @@ class IslandFinder {
     }
     for (std::uint32_t line = 0; line < grid.lines.size(); ++line) {
       const Line& ends = grid.lines[line];
-      const bool is_open =
-          std::ranges::binary_search(open_lines, line) || buses.is_split_at(now, ends);
+      const bool is_open = std::ranges::binary_search(open_lines, line) || buses.is_split_at(ends);
       (is_open ? open_ : closed_).push_back({ends.from_bus, ends.to_bus});
     }
     for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {

@@ -290,6 +290,7 @@ void Observations::follow_tables(std::vector<ModelJob>& jobs) {
 void Observations::follow_islands(GridTime now) {
   const IslandMap map = get_islands(now);
   division_time_ = map.is_divided() ? now : division_time_;
+  incidents.add_islands(now, map);
   for (std::size_t index = 0; index < config.grid->feeders.size(); ++index) {
     fleet.set_isolation(to_id<FeederId>(index),
                         map.get_island(config.grid->feeders[index].bus).is_isolated);

@@ -94,17 +94,20 @@ std::vector<std::size_t> IncidentReport::list_skipped_ranks(std::uint64_t table_
         opening.cause == "adaptive" && &get_ranking(opening.table_version) == &rows;
   }
   std::vector<std::size_t> ranks;
-  std::size_t skipped_count = 0;
+  const auto get_island = [&](std::size_t index) {
+    return feeder_islands.empty() ? 0 : feeder_islands[to_index(rows[index].feeder)];
+  };
+  std::map<std::size_t, std::size_t> last_ranks;  // By island.
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const auto opening = is_adaptive.find(rows[index].feeder);
     if (opening == is_adaptive.end() && rows[index].was_armed &&
         !std::ranges::binary_search(unconfirmed_feeders, rows[index].feeder)) {
       ranks.push_back(index + 1);
     } else if (opening != is_adaptive.end() && opening->second) {
-      skipped_count = ranks.size();
+      last_ranks[get_island(index)] = index + 1;
     }
   }
-  ranks.resize(skipped_count);
+  std::erase_if(ranks, [&](std::size_t rank) { return rank > last_ranks[get_island(rank - 1)]; });
   return ranks;
 }
 
@@ -127,6 +130,10 @@ std::vector<std::pair<FeederId, std::size_t>> IncidentReport::list_skipped_feede
 }
 
 std::optional<std::string> IncidentReport::explain_next_rank(const Grid& grid) const {
+  if (islands.size() > 1) {
+    return "The grid was divided, so each island had a bound of its own and shed only its own "
+           "feeders.";
+  }
   constexpr const char* changed_order_text =
       "The order changed during the incident, so its ranks and bounds are not comparable.";
   const auto has_order_changed = [&](auto end) {

@@ -68,6 +68,14 @@ struct ReportedRank {
   double load_mw = 0;
 };
 
+struct ReportedIsland {
+  std::string name;
+  std::size_t bus_count = 0;
+  bool is_dead = false;
+  double loss_mw = 0;  ///< Of its tripped units.
+  ShedTotal shed;
+};
+
 struct IncidentReport {
   std::string title;
   std::optional<double> nadir_hz;
@@ -83,6 +91,10 @@ struct IncidentReport {
 
   std::vector<ReportedUnitAction> unit_actions;
 
+  // Both are empty unless the grid was divided.
+  std::vector<ReportedIsland> islands;
+  std::vector<std::size_t> feeder_islands;  ///< By feeder: an index of `islands`.
+
   /// Returns the entry of `later_rankings`, or else `ranking`.
   const std::vector<ReportedRank>& get_ranking(std::uint64_t table_version) const;
 
@@ -91,7 +103,7 @@ struct IncidentReport {
   ShedTotal sum_shed_load() const;
 
   /// Returns the ranks of armed feeders known to have stayed closed below one that opened
-  /// adaptively, in `get_ranking(table_version)` and on that table.
+  /// adaptively, in `get_ranking(table_version)` on that table and in the same island.
   std::vector<std::size_t> list_skipped_ranks(std::uint64_t table_version = 0) const;
 
   /// Returns each skipped feeder once, with its rank in the first table that skipped it.

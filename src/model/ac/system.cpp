@@ -179,8 +179,8 @@ template <typename Real>
 void BasicAcSystem<Real>::black_start_unit(UnitId unit) {
   Unit data = constants_->units[to_index(unit)];
   // Droop alone is unstable on an unloaded machine. A black-start governor has derivative action
-  // that cancels the turbine's lag, with the usual filter of a tenth of that time.
-  data.turbine_time_s /= 10;
+  // that cancels the turbine's lag. Its filter is ten times as fast as the servo.
+  data.turbine_time_s = data.servo_time_s / 10;
   const BusState& bus = buses_[to_index(data.bus)];
   if (!data.is_synchronous() || islands_[bus.island].has_machine) {
     return;

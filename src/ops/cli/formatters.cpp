@@ -251,7 +251,13 @@ std::string format_incidents(const Json& page) {
 
 std::string format_incident(const Json& detail) {
   const Json actions = detail.at("incident").value("unit_actions", Json::array());
+  const Json islands = detail.at("incident").value("islands", Json::array());
   return format_incidents({{"items", Json::array({detail.at("incident")})}}) + '\n' +
+         (islands.empty()
+              ? ""
+              : format_table(islands,
+                             {"island", "substation_count", "is_dead", "loss_mw", "shed_mw"}, "") +
+                    '\n') +
          (actions.empty()
               ? ""
               : format_table(actions, {"unit", "action", "commanded_mw", "delivered_mw"}, "") +

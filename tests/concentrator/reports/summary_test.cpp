@@ -151,6 +151,32 @@ TEST_F(SummaryTest, TraceOmitsTheFrequencyOfBusesWithoutVoltage) {
   EXPECT_EQ(measure_min_hz(), 0);
 }
 
+TEST_F(SummaryTest, BusIsDeadAfterOneSecondWithoutVoltageUnlessItsReadingsAreMissing) {
+  run_for(1s);
+  filter_report = [&](Report& report) {
+    const std::size_t bus = to_index(grid[report.feeder].bus);
+    if (bus < 2 || grid[report.feeder].breaker_index == 0) {
+      report.voltage_pu = report.frequency_hz = 0;
+      report.alarms = bus == 1 ? wire::RELAY_ALARM_VOLTAGE_MISSING : wire::RELAY_ALARM_NONE;
+    }
+    return true;
+  };
+  const auto list_dead_buses = [&](Duration duration) {
+    run_for(duration);
+    std::set<std::uint32_t> buses;
+    for (const wire::Message& message : list_sent(leader, wire::Message::kBusSummary)) {
+      for (const wire::BusStatus& status : message.bus_summary().buses()) {
+        if (status.dead_ns() > status.voltage_ns()) {
+          buses.insert(status.bus());
+        }
+      }
+    }
+    return buses;
+  };
+  EXPECT_TRUE(list_dead_buses(900ms).empty());
+  EXPECT_EQ(list_dead_buses(400ms), std::set<std::uint32_t>{0});
+}
+
 TEST_F(SummaryTest, TraceAlignsDelayedReportsAndSkipsMissingSample) {
   const GridTime start = now.grid;
   const auto get_frequency_hz = [&](GridTime time) {

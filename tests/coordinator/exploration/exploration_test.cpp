@@ -18,6 +18,8 @@ using Times = std::vector<Duration>;
 /// that; between the steps; and during the second step.
 const Times phase_times = {0ms, 140ms, 260ms, 700ms, 1340ms};
 
+const Schedule dead_opening = {{0s, Event::bus_dies}, {0s, Event::open_dead}};
+
 std::string format_schedule(const Schedule& schedule) {
   std::string text;
   for (const auto& [time, event] : schedule) {
@@ -73,11 +75,29 @@ TEST(SwitchingExploration, UndisturbedRestoreReachesEachPhase) {
       testing::AllOf(testing::Gt(phase_times[4] / 1ms), testing::Le(phase_times[4] / 1ms + 100)));
 }
 
+TEST(SwitchingExploration, RestoreContinuesWhileAnotherIslandIsDisturbed) {
+  const History history = run_schedule({{0s, Event::restore_all},
+                                        {700ms, Event::other_island_is_disturbed},
+                                        {1s, Event::leader_restarts}},
+                                       PlantedFault::none);
+  EXPECT_EQ(find_violation(history), "");
+  EXPECT_EQ(history.closings.size(), 2);
+}
+
+TEST(SwitchingExploration, DeadFeederOpensAcrossAFailover) {
+  Schedule schedule = dead_opening;
+  schedule.push_back({40ms, Event::leader_restarts});
+  const History history = run_schedule(schedule, PlantedFault::none);
+  EXPECT_EQ(find_violation(history), "");
+  EXPECT_EQ(history.openings.size(), 3);
+}
+
 /// The parameter is the first event after the first command, so that the work is spread over tests.
 struct Schedules : testing::TestWithParam<std::size_t> {
-  static void explore(Event first_command, std::size_t depth, const Times& times) {
+  static void explore(const Schedule& start, std::size_t depth, const Times& times) {
     for (const Duration time : times) {
-      const Schedule prefix = {{0s, first_command}, {time, static_cast<Event>(GetParam())}};
+      Schedule prefix = start;
+      prefix.push_back({time, static_cast<Event>(GetParam())});
       EXPECT_THAT(explore_schedules(prefix, depth - 1, times), testing::IsEmpty());
     }
   }
@@ -86,10 +106,11 @@ struct Schedules : testing::TestWithParam<std::size_t> {
 TEST_P(Schedules, KeepEveryPromise) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): the test has one thread.
   const char* depth = std::getenv("ZOMARA_EXPLORATION_DEPTH");
-  for (const Event first_command : {Event::restore_all, Event::shed_one_feeder}) {
-    explore(first_command, depth == nullptr ? 1 : std::stoul(depth), phase_times);
+  for (const Schedule& start :
+       {Schedule{{0s, Event::restore_all}}, Schedule{{0s, Event::shed_one_feeder}}, dead_opening}) {
+    explore(start, depth == nullptr ? 1 : std::stoul(depth), phase_times);
   }
-  explore(Event::restore_all, 2, {phase_times[0], phase_times[1]});
+  explore({{0s, Event::restore_all}}, 2, {phase_times[0], phase_times[1]});
 }
 
 INSTANTIATE_TEST_SUITE_P(SwitchingExploration, Schedules,
@@ -117,6 +138,19 @@ TEST(SwitchingExploration, FindsEachPlantedFault) {
       StartsWith("refused_restore_closed"));
   EXPECT_THAT(find_planted_fault(PlantedFault::records_are_acknowledged_early, {restore}),
               StartsWith("details_lost"));
+  EXPECT_THAT(find_planted_fault(PlantedFault::split_is_not_reported,
+                                 {restore, {0s, Event::island_has_no_reserve}}),
+              StartsWith("closed_without_reserve"));
+  EXPECT_THAT(
+      find_planted_fault(PlantedFault::dead_time_is_not_reported,
+                         {restore, {0s, Event::bus_dies}, {140ms, Event::bus_is_energized}}),
+      StartsWith("closed_without_supply"));
+  EXPECT_THAT(
+      find_planted_fault(PlantedFault::orders_ignore_voltage, {dead_opening[0],
+                                                               dead_opening[1],
+                                                               {0s, Event::orders_are_late},
+                                                               {260ms, Event::bus_is_energized}}),
+      StartsWith("shed_exceeds_requests"));
 }
 
 }  // namespace

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration max_abort_delay = 600ms;
 /// Commands that are issued closer together apply in order of arrival.
 constexpr Duration issue_time_tolerance = 100ms;
+/// A breaker's travel, and one sample.
+constexpr Duration max_command_delay = 100ms;
+/// From a split until the coordinators hear of it, and while reports are late or lost.
+constexpr Duration max_split_delay = 100ms;
+constexpr Duration max_impaired_split_delay = 1500ms;
 
 GridTime get_issue_time(const ClientCommand& client) { return client.command.issue_time.value(); }
 
@@ -39,8 +44,44 @@ bool is_aborted(const History& history, const ClientCommand& client, GridTime ti
   });
 }
 
+/// True if the bus was dead when `operation` was commanded, or within `hold_time` before that.
+bool follows_outage(const History& history, const Operation& operation, Duration hold_time) {
+  return std::ranges::any_of(history.outages, [&](const Outage& outage) {
+    return outage.start + max_command_delay < operation.time &&
+           operation.time - hold_time <= outage.end;
+  });
+}
+
+std::string_view check_island(const History& history, const Operation& closing) {
+  const bool is_impaired =
+      history.has_event(Event::reports_are_late) || history.has_event(Event::reports_are_lost);
+  const Duration delay = is_impaired ? max_impaired_split_delay : max_split_delay;
+  if (history.reserve_loss_time &&
+      *history.reserve_loss_time + delay + max_abort_delay < closing.time) {
+    return "closed_without_reserve";
+  }
+  // An outage in which no relay took a sample had no effect on anything.
+  const bool has_outage = std::ranges::any_of(
+      history.outages, [](const Outage& outage) { return outage.start < outage.end; });
+  return has_outage && follows_outage(history, closing, 30s) ? "closed_without_supply" : "";
+}
+
+/// True if `operation` is an opening of a dead feeder, for which an operator had asked.
+bool is_dead_opening(const History& history, const Operation& operation) {
+  const auto is_request = [&](const ClientCommand& client) {
+    return client.event == Event::open_dead && get_issue_time(client) <= operation.time &&
+           (client.is_accepted() || history.has_event(Event::store_rolls_back)) &&
+           !is_aborted(history, client, operation.time);
+  };
+  return std::ranges::any_of(history.commands, is_request) &&
+         follows_outage(history, operation, max_command_delay);
+}
+
 /// Checks a closing that Zomara commanded.
 std::string_view check_closing(const History& history, const Operation& closing) {
+  if (const std::string_view name = check_island(history, closing); !name.empty()) {
+    return name;
+  }
   const auto opening = std::ranges::find_if(history.operations, [&](const Operation& operation) {
     return operation.feeder == closing.feeder &&
            operation.state == BreakerState{closing.state.operation_count, true};
@@ -109,8 +150,9 @@ std::string_view check_commands(const History& history) {
     }
   }
   const auto opening_count =
-      std::ranges::count_if(history.operations, [](const Operation& operation) {
-        return operation.state.is_open && operation.cause == wire::CAUSE_OPERATOR;
+      std::ranges::count_if(history.operations, [&](const Operation& operation) {
+        return operation.state.is_open && operation.cause == wire::CAUSE_OPERATOR &&
+               !is_dead_opening(history, operation);
       });
   const auto shed_count = std::ranges::count_if(history.commands, [](const ClientCommand& client) {
     return client.event == Event::shed_one_feeder && client.is_accepted();

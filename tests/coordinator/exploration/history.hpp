@@ -36,11 +36,16 @@ enum class Event : std::uint8_t {
   orders_are_lost,     ///< For longer than a request waits.
   reports_are_late,
   reports_are_lost,
-  messages_repeat,  ///< Every one so far, in both directions.
+  messages_repeat,        ///< Every one so far, in both directions.
+  island_has_no_reserve,  ///< The substation separates, with no excursion.
+  other_island_is_disturbed,
+  bus_dies,
+  bus_is_energized,
+  open_dead,
 };
 
 /// Indexed by `Event`.
-inline constexpr std::array<std::string_view, 22> event_names = {"restore_all",
+inline constexpr std::array<std::string_view, 27> event_names = {"restore_all",
                                                                  "restore_1_by_name",
                                                                  "shed_one_feeder",
                                                                  "abort",
@@ -61,7 +66,12 @@ inline constexpr std::array<std::string_view, 22> event_names = {"restore_all",
                                                                  "orders_are_lost",
                                                                  "reports_are_late",
                                                                  "reports_are_lost",
-                                                                 "messages_repeat"};
+                                                                 "messages_repeat",
+                                                                 "island_has_no_reserve",
+                                                                 "other_island_is_disturbed",
+                                                                 "bus_dies",
+                                                                 "bus_is_energized",
+                                                                 "open_dead"};
 
 struct ScheduledEvent {
   Duration time{};
@@ -78,6 +88,9 @@ enum class PlantedFault : std::uint8_t {
   rollback_has_no_mark,
   retry_has_new_request_id,
   records_are_acknowledged_early,
+  split_is_not_reported,
+  dead_time_is_not_reported,
+  orders_ignore_voltage,
 };
 
 /// An operator's command, which its client repeats until it has an answer.
@@ -91,6 +104,12 @@ struct ClientCommand {
   bool is_accepted() const { return answer && answer->is_accepted(); }
 };
 
+/// An interval in which the substation had no voltage.
+struct Outage {
+  GridTime start;
+  GridTime end = GridTime::max();
+};
+
 /// What happened in one run.
 struct History {
   Schedule schedule;
@@ -100,6 +119,8 @@ struct History {
   std::vector<LogEntry> openings;
   std::vector<LogEntry> closings;
   std::vector<std::uint32_t> tagged_feeders;
+  std::optional<GridTime> reserve_loss_time;
+  std::vector<Outage> outages;
 
   bool has_event(Event event) const {
     return std::ranges::count(schedule, event, &ScheduledEvent::event) > 0;

@@ -14,14 +14,20 @@ namespace {
 constexpr Duration fault_duration = 2s;
 constexpr Duration restart_delay = 1s;
 constexpr Duration retry_interval = 500ms;
+constexpr Duration bus_summary_period = 100ms;
 /// The backup then holds the first program with its first step.
 constexpr Duration backup_time = 140ms;
 /// Longer than a program's idle timeout after the longest fault.
 constexpr Duration settling_timeout = 100s;
 
+/// The feeders' bus has one fully loaded machine. The other machines are on two more, in a chain.
 Grid make_grid() {
   Grid grid = make_small_grid();
-  grid.buses.resize(1);
+  grid.lines = {{"L0", BusId{0}, BusId{1}, 0.1}, {"L1", BusId{1}, BusId{2}, 0.1}};
+  for (std::uint32_t unit = 1; unit < grid.units.size(); ++unit) {
+    grid.units[unit].bus = BusId{(unit + 1) / 2};
+  }
+  grid.units[0].max_mw = 2;
   grid.substations.resize(1);
   grid.substations[0].feeders.resize(feeder_count);
   grid.feeders.resize(feeder_count);
@@ -105,6 +111,8 @@ class Run : TestCluster {
     }
     history.operations = substation_.get_operations();
     history.commands = commands_;
+    history.reserve_loss_time = reserve_loss_time_;
+    history.outages = outages_;
     if (history.has_settled) {
       history.openings = get_leader().get_state().log.get_entries();
       history.closings = get_leader().get_state().closings.get_entries();
@@ -130,6 +138,9 @@ class Run : TestCluster {
         substation_.deliver_message(now, *message);
       }
     }
+    if (now.grid.time_since_epoch() % bus_summary_period == 0s) {
+      uplink_.send_message(now.grid, make_bus_summary());
+    }
     for (wire::Message& message : substation_.take_messages()) {
       if (fault_ == PlantedFault::records_are_acknowledged_early) {
         acknowledge_records(message.log_append());
@@ -138,6 +149,55 @@ class Run : TestCluster {
     }
     while (const auto message = uplink_.receive_message(now.grid)) {
       deliver_message({Role::concentrator, 0}, *message);
+    }
+  }
+
+  bool is_dead() const { return !outages_.empty() && outages_.back().end > now.grid; }
+
+  wire::Message make_bus_summary() const {
+    wire::Message message;
+    wire::BusSummary& summary = *message.mutable_bus_summary();
+    summary.set_sent_ns(to_nanoseconds(now.grid));
+    summary.set_bus_islands(fault_ == PlantedFault::split_is_not_reported ? "" : bus_islands_);
+    for (std::uint32_t bus = 0; bus < grid.buses.size(); ++bus) {
+      wire::BusStatus& status = *summary.add_buses();
+      status.set_bus(bus);
+      if (bus == 0 && !outages_.empty() && fault_ != PlantedFault::dead_time_is_not_reported) {
+        status.set_dead_ns(to_nanoseconds(std::min(now.grid, outages_.back().end - 1ns)));
+      }
+      if (bus > 0 || !is_dead()) {
+        status.set_voltage_ns(summary.sent_ns());
+        status.set_steady_since_ns(to_nanoseconds(relays_steady_since));
+        status.set_frequency_hz(50);
+        status.set_excursion_ns(bus == 2 && frequency_hz != 50 ? summary.sent_ns() : 0);
+      }
+    }
+    return message;
+  }
+
+  /// Separates the buses from `first_bus` on from those before it.
+  void split_grid(std::size_t first_bus) {
+    bus_islands_.resize(grid.buses.size());
+    for (char& island : std::span(bus_islands_).subspan(first_bus)) {
+      ++island;
+    }
+  }
+
+  /// The coordinators hear of a dead bus at once, so that a command at the same time finds it dead.
+  void set_energized(bool is_energized) {
+    if (is_energized == !is_dead()) {
+      return;
+    }
+    substation_.set_energized(is_energized);
+    if (is_energized) {
+      outages_.back().end = now.grid;
+    } else {
+      outages_.push_back({now.grid});
+      wire::Message message = make_bus_summary();
+      // A real concentrator's last sample with voltage is a second older.
+      message.mutable_bus_summary()->mutable_buses(0)->set_dead_ns(
+          fault_ == PlantedFault::dead_time_is_not_reported ? 0 : to_nanoseconds(now.grid + 1ns));
+      deliver_message({Role::concentrator, 0}, message);
     }
   }
 
@@ -162,6 +222,12 @@ class Run : TestCluster {
       wire::SwitchOrder order;
       order.ParseFromString(message.switch_order().order());
       order.set_expiry_ns(to_nanoseconds(now.grid + 1h));
+      message.mutable_switch_order()->set_order(order.SerializeAsString());
+    }
+    if (fault_ == PlantedFault::orders_ignore_voltage && message.has_switch_order()) {
+      wire::SwitchOrder order;
+      order.ParseFromString(message.switch_order().order());
+      order.clear_requires_dead_bus();
       message.mutable_switch_order()->set_order(order.SerializeAsString());
     }
     // Tables arrive even if orders do not, so the leader takes the relays for reachable.
@@ -338,6 +404,17 @@ class Run : TestCluster {
       case Event::messages_repeat:
         downlink_.repeat_messages(now.grid);
         return uplink_.repeat_messages(now.grid);
+      case Event::island_has_no_reserve:
+        reserve_loss_time_ = reserve_loss_time_.value_or(now.grid);
+        return split_grid(1);
+      case Event::other_island_is_disturbed:
+        frequency_hz = 49.5;
+        return split_grid(2);
+      case Event::bus_dies:
+      case Event::bus_is_energized:
+        return set_energized(event == Event::bus_is_energized);
+      case Event::open_dead:
+        return add_command(event, DeadAreaCommand{{BusId{0}}});
     }
   }
 
@@ -351,6 +428,9 @@ class Run : TestCluster {
   std::vector<ClientCommand> commands_;
   std::size_t leader_index_ = 0;
   GridTime active_time_;
+  std::string bus_islands_;
+  std::optional<GridTime> reserve_loss_time_;
+  std::vector<Outage> outages_;
 };
 
 }  // namespace

@@ -89,8 +89,10 @@ void ExploredSubstation::advance_time(Now now) {
   for (std::uint32_t feeder = 0; feeder < feeder_count; ++feeder) {
     if (std::optional<Relay>& relay = bays_[feeder].relay) {
       RelayOutput output;
-      const double load_mw = breakers_[feeder].is_open ? 0 : feeder_load_mw;
-      relay->handle_sample(now, {now.grid, 50, 1, load_mw, breakers_}, output);
+      const double load_mw = breakers_[feeder].is_open || !is_energized_ ? 0 : feeder_load_mw;
+      const double voltage_pu = is_energized_ ? 1 : 0;
+      relay->handle_sample(now, {now.grid, 50 * voltage_pu, voltage_pu, load_mw, breakers_},
+                           output);
       perform_output(now, feeder, output);
     }
   }

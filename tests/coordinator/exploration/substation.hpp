@@ -39,6 +39,8 @@ class ExploredSubstation {
   void stop_relay(std::uint32_t feeder, bool loses_disk);
   void start_relay(std::uint32_t feeder);
 
+  void set_energized(bool is_energized) { is_energized_ = is_energized; }
+
   const std::vector<Operation>& get_operations() const { return operations_; }
 
  private:
@@ -62,6 +64,7 @@ class ExploredSubstation {
   std::array<wire::BreakerSummary, feeder_count> readings_;
   std::vector<wire::Message> messages_;
   std::uint64_t boot_count_ = 0;
+  bool is_energized_ = true;
 };
 
 }  // namespace zomara::exploration

@@ -12,12 +12,15 @@ namespace zomara {
 namespace {
 
 struct RestoreScenario : testing::Test {
-  void run_scenario(const std::string& name) {
+  void run_scenario(const std::string& name, bool has_blackout = false) {
     const Scenario scenario =
         load_scenario(ZOMARA_SOURCE_DIRECTORY "/tests/sim/restore/scenarios/" + name + ".toml");
     record = run_study(scenario);
     const Verdict verdict = judge_run(scenario, record);
-    EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+    // A total blackout breaks the promise on frequency, and must break no other.
+    EXPECT_TRUE(std::ranges::all_of(verdict.violations, [&](const Violation& violation) {
+      return has_blackout && violation.promise == Promise::shed;
+    })) << format_verdict(verdict);
     for (const BreakerRow& row : record.breakers) {
       if (row.operation == BreakerOperation::open) {
         open_feeders.insert(row.feeder);
@@ -51,6 +54,34 @@ TEST_F(RestoreScenario, CompletesAcrossALeaderCrash) {
   run_scenario("leader-crash");
   EXPECT_GT(last_closing_s, 45);
   EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
+TEST_F(RestoreScenario, ServesASteadyIslandAloneAndTheRestAfterRejoining) {
+  run_scenario("two-islands");
+  constexpr std::uint32_t first_southern_feeder = 8;
+  for (const BreakerRow& row : record.breakers) {
+    if (row.operation == BreakerOperation::close) {
+      EXPECT_EQ(row.time_s < 95, to_index(row.feeder) >= first_southern_feeder) << row.time_s;
+    }
+  }
+  EXPECT_GT(closed_mw, 25);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+  EXPECT_EQ(record.islands.back().buses.size(), 4);
+}
+
+TEST_F(RestoreScenario, BlackStartsADeadAreaAndSynchronizesIt) {
+  run_scenario("dead-area");
+  EXPECT_NEAR(opened_mw, 32, 1);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+  EXPECT_LT(last_closing_s, 72);
+  EXPECT_EQ(record.islands.back().buses.size(), 4);
+}
+
+TEST_F(RestoreScenario, RebuildsTheGridAfterATotalBlackout) {
+  run_scenario("black-start", /*has_blackout=*/true);
+  EXPECT_GT(opened_mw, 60);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+  EXPECT_NEAR(record.frequency.back().min_hz, 60, 0.1);
 }
 
 TEST_F(RestoreScenario, CompletesDespiteLineFaults) {

@@ -153,6 +153,32 @@ TEST_F(IslandVerdict, RestoreDependsOnlyOnTheIslandOfTheOpenFeeders) {
   EXPECT_EQ(list_violation_kinds(), Kinds{"not_steady"});
 }
 
+TEST_F(IslandVerdict, RestoreNeedsTheLogOfItsOwnIslandOnly) {
+  add_loss(43, 0, 10);
+  add_opening(0, 43.2);
+  add_restore(true);
+  record.breakers.push_back(
+      {81, 80.9, FeederId{4}, BreakerOperation::close, 2, 10, TripMode::operator_command});
+  record.log.back().committed_s = 85;
+  EXPECT_FALSE(list_violation_kinds().contains("incomplete_log"));
+  record.breakers.push_back(
+      {82, 81.9, FeederId{0}, BreakerOperation::close, 2, 10, TripMode::operator_command});
+  EXPECT_TRUE(list_violation_kinds().contains("incomplete_log"));
+}
+
+TEST_F(IslandVerdict, OperatorsOpenOnlyDeadFeedersAndCloseNoneSoonAfterward) {
+  scenario.events.push_back({.at_s = 55, .type = EventType::open_dead});
+  record.breakers.push_back(
+      {56, 55.9, FeederId{7}, BreakerOperation::open, 1, 10, TripMode::operator_command});
+  record.breakers.push_back(
+      {81, 80.9, FeederId{7}, BreakerOperation::close, 1, 10, TripMode::operator_command});
+  EXPECT_TRUE(list_violation_kinds().contains("unrequested_opening"));
+  EXPECT_FALSE(list_violation_kinds().contains("closed_without_supply"));
+  set_island_frequency(1, 50, 60, 0);
+  EXPECT_FALSE(list_violation_kinds().contains("unrequested_opening"));
+  EXPECT_TRUE(list_violation_kinds().contains("closed_without_supply"));
+}
+
 TEST_F(IslandVerdict, LateClosingNeedsASteadyIsland) {
   add_loss(43, 0, 50);
   add_opening(0, 43.2);

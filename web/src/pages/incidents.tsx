@@ -12,11 +12,14 @@ import { listSamples } from "../trace";
 
 const DETAIL_PERIOD_MS = 5_000;
 
-function formatLosses({ losses, is_ongoing }: Schemas["Incident"]) {
-  return (
+function formatLosses({ losses, islands = [], is_ongoing }: Schemas["Incident"]) {
+  const units =
     losses.map((loss) => `${loss.unit} (${formatNumber(loss.output_mw, 1, "MW")})`).join(", ") ||
-    (is_ongoing ? "none reported yet" : "none")
+    (is_ongoing ? "none reported yet" : "none");
+  const parts = islands.map(({ island, is_dead, shed_mw }) =>
+    is_dead ? `${island} dead` : `${island} shed ${formatNumber(shed_mw, 1, "MW")}`,
   );
+  return parts.length === 0 ? units : `${units}; islands: ${parts.join(", ")}`;
 }
 
 /** Marks a total that lacks openings, or that takes their load from the table. */
