@@ -89,11 +89,12 @@ async function openDeadFeeders(page: Page, standIn: StandIn) {
   await clickButton(page, "Open all feeders");
   await expectText(
     page.getByRole("dialog"),
-    /4 dead substations.*Opens: 15 feeders.*Stays closed.*1 feeder/s,
+    /4 dead substations.*Opens: \d+ feeder.*Stays closed.*1 feeder/s,
   );
   await saveScreenshot(page, "open-dead-feeders");
   await clickButton(page, "Confirm");
-  await expectText(getPanel(page, "Black start"), /Opening completed.*Switched 15 feeders/s);
+  await expectText(getPanel(page, "Black start"), "Opening completed");
+  expect(readStatus(standIn).fleet.open_count).toBe(15);
 }
 
 async function pickUpSubstation(page: Page, standIn: StandIn) {

@@ -13,7 +13,7 @@ constexpr Duration max_report_age = 500ms;
 constexpr Duration min_outage_duration = max_load_age;
 
 /// An upper bound on a serialized `BusStatus`, with its tag and length.
-constexpr std::size_t max_status_size = 48;
+constexpr std::size_t max_status_size = 50;
 constexpr int max_status_count = max_message_size / max_status_size - 1;
 
 constexpr std::size_t max_island_bus_count = max_message_size - max_status_size;
@@ -37,9 +37,15 @@ void BusSummarySender::add_frequency(BusId bus, GridTime time, float frequency_h
 
 void BusSummarySender::add_reports(BusReports& reports, BusState& bus) {
   if (2 * reports.dead_count <= reports.steady_times.size()) {
+    const GridTime steady_since = select_median<GridTime>(reports.steady_times);
+    // The bus may have stayed dead for a part of a gap in its reports.
+    if (bus.dead_time > bus.voltage_time) {
+      bus.dead_time = std::clamp(steady_since, bus.dead_time,
+                                 std::max(bus.dead_time, reports.sample_time - 1ns));
+    }
     bus.voltage_time = reports.sample_time;
     bus.outage_start.reset();
-    bus.monitor.add_witness(select_median<GridTime>(reports.steady_times), reports.sample_time);
+    bus.monitor.add_witness(steady_since, reports.sample_time);
     return;
   }
   bus.outage_start = bus.outage_start.value_or(reports.sample_time);
@@ -66,6 +72,7 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard,
       reports.sample_time = std::max(reports.sample_time, report.sample_time);
       reports.dead_count += report.voltage_pu < dead_bus_voltage_pu ? 1 : 0;
       reports.steady_times.push_back(report.sample_time - report.steady_ms * 1ms);
+      reports.frequencies_hz.push_back(report.frequency_hz);
     }
   }
   std::shared_ptr<wire::Message> message = make_summary(now);
@@ -86,6 +93,10 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard,
     if (const std::optional<GridTime> steady_since = bus.monitor.get_steady_since(now)) {
       status.set_steady_since_ns(to_nanoseconds(*steady_since));
       status.set_frequency_hz(bus.frequency_hz);
+    } else if (BusReports& reports = bus_reports[index]; !bus.outage_start) {
+      status.set_steady_since_ns(to_nanoseconds(select_median<GridTime>(reports.steady_times)));
+      status.set_frequency_hz(select_median<float>(reports.frequencies_hz));
+      status.set_is_unconfirmed(true);
     }
   }
   if (!message->bus_summary().buses().empty()) {

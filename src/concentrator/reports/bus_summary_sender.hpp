@@ -40,6 +40,7 @@ class BusSummarySender {
     GridTime sample_time;
     std::size_t dead_count = 0;
     std::vector<GridTime> steady_times;
+    std::vector<float> frequencies_hz;
   };
 
   static void add_reports(BusReports& reports, BusState& bus);

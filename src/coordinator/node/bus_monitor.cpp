@@ -55,7 +55,8 @@ bool BusMonitor::add_summary(GridTime now, std::uint32_t concentrator,
     bus.last_excursion = std::max(bus.last_excursion, to_grid_time(status.excursion_ns()));
     if (FrequencyReading& reading = bus.readings[concentrator];
         status.steady_since_ns() != 0 && sent_time > reading.sent_time) {
-      reading = {sent_time, to_grid_time(status.steady_since_ns()), status.frequency_hz()};
+      reading = {sent_time, to_grid_time(status.steady_since_ns()), status.frequency_hz(),
+                 status.is_unconfirmed()};
     }
   }
   return true;
@@ -80,31 +81,50 @@ bool BusMonitor::is_split_at(const Line& line) const {
   });
 }
 
-void BusMonitor::describe_frequency(GridTime now, GridIsland& island) const {
-  std::vector<GridTime> steady_times;
-  double sum_hz = 0;
-  for (const BusId id : island.buses) {
-    const BusState& bus = buses_[to_index(id)];
-    island.last_excursion = std::max(island.last_excursion, bus.last_excursion);
+std::vector<BusMonitor::FrequencyReading> BusMonitor::list_readings(GridTime now,
+                                                                    const std::vector<BusId>& buses,
+                                                                    bool is_unconfirmed) const {
+  std::vector<FrequencyReading> readings;
+  for (const BusId bus : buses) {
     // Two concentrators serve each substation, so a gap in the samples of one hides nothing.
     FrequencyReading newest;
     GridTime steady_since = GridTime::max();
-    for (const auto& [concentrator, reading] : bus.readings) {
-      if (now - reading.sent_time <= SteadyMonitor::max_sample_gap) {
+    for (const auto& [concentrator, reading] : buses_[to_index(bus)].readings) {
+      if (now - reading.sent_time <= SteadyMonitor::max_sample_gap &&
+          reading.is_unconfirmed == is_unconfirmed) {
         steady_since = std::min(steady_since, reading.steady_since);
         newest = reading.sent_time > newest.sent_time ? reading : newest;
       }
     }
     if (steady_since != GridTime::max()) {
-      steady_times.push_back(steady_since);
-      sum_hz += newest.frequency_hz;
+      readings.emplace_back(newest).steady_since = steady_since;
     }
   }
-  if (!steady_times.empty() && !island.is_dead) {
-    island.frequency_hz = sum_hz / static_cast<double>(steady_times.size());
-    // A bus that was unheard for a while has had the frequency of the others.
-    island.steady_since = std::max(select_median<GridTime>(steady_times), island.last_excursion);
+  return readings;
+}
+
+void BusMonitor::describe_frequency(GridTime now, GridIsland& island) const {
+  for (const BusId bus : island.buses) {
+    island.last_excursion = std::max(island.last_excursion, buses_[to_index(bus)].last_excursion);
   }
+  std::vector<FrequencyReading> readings =
+      list_readings(now, island.buses, /*is_unconfirmed=*/false);
+  if (readings.empty()) {
+    readings = list_readings(now, island.buses, /*is_unconfirmed=*/true);
+  }
+  if (readings.empty() || island.is_dead) {
+    return;
+  }
+  std::vector<GridTime> steady_times;
+  for (const FrequencyReading& reading : readings) {
+    steady_times.push_back(reading.steady_since);
+    island.frequency_hz += reading.frequency_hz / static_cast<double>(readings.size());
+    // A relay does not tell an excursion from its own start.
+    island.last_excursion =
+        std::max(island.last_excursion, reading.is_unconfirmed ? reading.steady_since : GridTime());
+  }
+  // A bus that was unheard for a while has had the frequency of the others.
+  island.steady_since = std::max(select_median<GridTime>(steady_times), island.last_excursion);
 }
 
 }  // namespace zomara

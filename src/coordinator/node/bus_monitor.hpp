@@ -23,7 +23,14 @@ class BusMonitor {
   bool add_summary(GridTime now, std::uint32_t concentrator, const wire::BusSummary& summary);
 
   BusSupply get_supply(GridTime now, BusId bus) const;
-  GridTime get_dead_time(BusId bus) const { return buses_[to_index(bus)].dead_time; }
+  GridTime get_dead_time(BusId bus) const {
+    return std::max(buses_[to_index(bus)].dead_time, buses_[to_index(bus)].inferred_dead_time);
+  }
+
+  /// Records that an unheard bus is dead, as the buses around it show.
+  void add_inferred_outage(GridTime now, BusId bus) {
+    buses_[to_index(bus)].inferred_dead_time = now;
+  }
 
   /// True if any concentrator has the ends of `line` in different islands. One that has restarted
   /// may not have found the split yet.
@@ -37,11 +44,13 @@ class BusMonitor {
     GridTime sent_time;
     GridTime steady_since;
     float frequency_hz = 0;
+    bool is_unconfirmed = false;
   };
 
   struct BusState {
     GridTime voltage_time;
     GridTime dead_time;
+    GridTime inferred_dead_time;
     GridTime last_excursion;
     std::map<std::uint32_t, FrequencyReading> readings;  ///< By concentrator.
   };
@@ -50,6 +59,10 @@ class BusMonitor {
     GridTime sent_time;
     std::string bus_islands;
   };
+
+  /// Returns the current readings of `buses` that have this `is_unconfirmed`.
+  std::vector<FrequencyReading> list_readings(GridTime now, const std::vector<BusId>& buses,
+                                              bool is_unconfirmed) const;
 
   /// Of any summary. A division ends only when later summaries lack it, and not in an outage.
   GridTime newest_time_;

@@ -127,6 +127,10 @@ void add_unit(const Grid& grid, UnitId id, double output_mw, GridIsland& island)
   island.online_capacity_mw += get_firm_capacity_mw(unit, output_mw);
   island.kinetic_energy_mw_s += unit.get_kinetic_energy_mw_s();
   island.generation_mw += output_mw;
+  if (unit.primary_response_mw > 0 && output_mw < unit.max_mw) {
+    island.governor_ramp_mw_per_s +=
+        unit.max_mw / unit.droop_pu / (unit.servo_time_s + unit.turbine_time_s);
+  }
 }
 
 }  // namespace

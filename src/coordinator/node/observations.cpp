@@ -291,6 +291,12 @@ void Observations::follow_islands(GridTime now) {
   const IslandMap map = get_islands(now);
   division_time_ = map.is_divided() ? now : division_time_;
   incidents.add_islands(now, map);
+  for (std::size_t index = 0; index < map.bus_islands.size() && fleet.is_current(now); ++index) {
+    if (const auto bus = to_id<BusId>(index);
+        map.is_dead(bus) && buses.get_supply(now, bus) == BusSupply::unknown) {
+      buses.add_inferred_outage(now, bus);
+    }
+  }
   for (std::size_t index = 0; index < config.grid->feeders.size(); ++index) {
     fleet.set_isolation(to_id<FeederId>(index),
                         map.get_island(config.grid->feeders[index].bus).is_isolated);
@@ -411,6 +417,7 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   for (const GridIsland& island : context.islands.islands) {
     context.online_capacity_mw += island.online_capacity_mw;
     context.kinetic_energy_mw_s += island.kinetic_energy_mw_s;
+    context.governor_ramp_mw_per_s += island.governor_ramp_mw_per_s;
     context.generation_mw += island.generation_mw;
   }
   return context;

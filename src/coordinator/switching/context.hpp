@@ -81,6 +81,9 @@ struct SwitchingContext {
   std::vector<GridTime> fall_times;         ///< Ascending, from 30 s before `last_fall`.
   GridTime last_swing;                      ///< The newest fall, also of a recurring swing.
 
+  /// How fast the online governors begin to raise output, for each per-unit fall of frequency.
+  double governor_ramp_mw_per_s = 0;
+
   IslandMap islands;
   /// If set, `ranking` and the measurements above are those of this entry of `islands` alone.
   std::optional<std::size_t> island_index;

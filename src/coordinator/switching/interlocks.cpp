@@ -1,6 +1,7 @@
 #include "coordinator/switching/interlocks.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include <fmt/core.h>
@@ -32,12 +33,15 @@ constexpr Duration max_pickup_fall_time = 3s;
 /// Relays shed nothing for a step of this size.
 constexpr double max_load_switching_mw = 5;
 
-/// Returns the largest step that keeps frequency above `minimum_hz`. The rate of its fall declines
-/// to zero over `max_pickup_fall_time`, so the dip is the initial rate for half of that time.
+/// Returns the largest step that keeps frequency above `minimum_hz`. With the inertia M, the rate
+/// of the fall declines to zero over `max_pickup_fall_time`, so the dip is the initial rate for
+/// half of that time. Governors with a ramp R limit it to the amplitude of their swing, P / sqrt(M
+/// R).
 double compute_max_pickup_mw(const SwitchingContext& context) {
-  const SystemOptions& options = context.options;
-  return 2 * context.kinetic_energy_mw_s * (1 - options.minimum_hz / options.nominal_hz) /
-         (to_seconds(max_pickup_fall_time) / 2);
+  const double inertia_mw_s = 2 * context.kinetic_energy_mw_s;
+  return (1 - context.options.minimum_hz / context.options.nominal_hz) *
+         std::max(inertia_mw_s / (to_seconds(max_pickup_fall_time) / 2),
+                  std::sqrt(inertia_mw_s * context.governor_ramp_mw_per_s));
 }
 
 /// Names the substations in which no relay reads one of `interlock.feeders`.
@@ -276,7 +280,7 @@ Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingS
       max_mw < pickup_mw && pickup_mw <= headroom_mw) {
     return {.name = "headroom",
             .refusal_reason = "no_headroom",
-            .message = fmt::format("The inertia of the running units carries a step of {:.1f} MW; "
+            .message = fmt::format("The running units carry a step of {:.1f} MW; "
                                    "the next feeder needs {:.1f} MW with cold-load pickup.",
                                    max_mw, pickup_mw)};
   }

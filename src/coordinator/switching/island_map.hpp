@@ -21,6 +21,7 @@ struct GridIsland {
   double online_capacity_mw = 0;
   double generation_mw = 0;
   double kinetic_energy_mw_s = 0;
+  double governor_ramp_mw_per_s = 0;
   double frequency_hz = 0;
   std::optional<GridTime> steady_since;
   GridTime last_excursion;

@@ -91,6 +91,21 @@ bool has_early_closing(const RecordIndex& run, const CommandRow& request,
                         run.get_bus(closing->feeder));
 }
 
+/// Returns the `openings` of each set of buses that have shared their islands throughout the hold
+/// time before `time_s`. Those of a rejoined island have had different frequencies.
+std::vector<BreakerRows> group_by_history(const RecordIndex& run, const BreakerRows& openings,
+                                          double time_s) {
+  std::vector<BreakerRows> groups = run.group_by_island(openings, time_s - steady_hold_s);
+  for (const IslandRow& change : run.record.islands) {
+    if (change.time_s > time_s - steady_hold_s && change.time_s <= time_s) {
+      for (const BreakerRows& group : std::exchange(groups, {})) {
+        std::ranges::move(run.group_by_island(group, change.time_s), std::back_inserter(groups));
+      }
+    }
+  }
+  return groups;
+}
+
 /// True if some island of `openings` was steady. Each other island must not start with the restore,
 /// and must be steady before it starts later.
 bool is_closing_steady(const RecordIndex& run, const CommandRow& request,
@@ -101,7 +116,7 @@ bool is_closing_steady(const RecordIndex& run, const CommandRow& request,
                             request.sent_s + start_deadline_s);
   };
   bool has_steady_island = false;
-  for (const BreakerRows& island : run.group_by_island(openings, request.sent_s)) {
+  for (const BreakerRows& island : group_by_history(run, openings, request.sent_s)) {
     if (run.is_steady(request.received_s - steady_hold_s + acceptance_margin_s,
                       request.sent_s - acceptance_margin_s, band_margin_hz,
                       run.get_bus(island.front()->feeder))) {
@@ -123,8 +138,12 @@ bool has_restorable_island(const RecordIndex& run, const CommandRow& request,
   return std::ranges::any_of(
       run.group_by_island(openings, request.sent_s), [&](const BreakerRows& island) {
         const BusId bus = run.get_bus(island.front()->feeder);
-        return run.is_steady(request.sent_s - steady_hold_s - refusal_margin_s, request.received_s,
-                             -band_margin_hz, bus) &&
+        const auto is_steady = [&](const Substation& substation) {
+          return !run.islands.is_connected(bus, substation.bus, request.sent_s) ||
+                 run.is_steady(request.sent_s - steady_hold_s - refusal_margin_s,
+                               request.received_s, -band_margin_hz, substation.bus);
+        };
+        return std::ranges::all_of(run.grid.substations, is_steady) &&
                !run.has_unobservable_substation(request.sent_s - refusal_margin_s,
                                                 request.received_s, bus);
       });

@@ -121,6 +121,23 @@ TEST_F(IslandFinder, BlackoutIsOneDeadAreaDespiteOpenLinesAndOldTelemetry) {
   EXPECT_EQ(get_map().get_dead_time(BusId{0}), dead_time);
 }
 
+TEST_F(IslandFinder, UnconfirmedFrequencyCountsOnlyInAnIslandWithNoOther) {
+  send_summary("LLLL?");
+  wire::BusSummary summary;
+  summary.set_sent_ns(to_nanoseconds(now));
+  wire::BusStatus& status = *summary.add_buses();
+  status.set_bus(4);
+  status.set_voltage_ns(summary.sent_ns());
+  status.set_steady_since_ns(to_nanoseconds(now - 5s));
+  status.set_frequency_hz(49.875F);
+  status.set_is_unconfirmed(true);
+  ASSERT_TRUE(buses.add_summary(now, 0, summary));
+  EXPECT_EQ(get_map().get_island(BusId{4}).steady_since, now - 40s);
+  open_lines = {3};
+  EXPECT_EQ(get_map().get_island(BusId{4}).steady_since, now - 5s);
+  EXPECT_EQ(get_map().get_island(BusId{4}).frequency_hz, 49.875);
+}
+
 TEST_F(IslandFinder, RejectsASummaryFromTheFuture) {
   wire::BusSummary summary;
   summary.set_sent_ns(to_nanoseconds(now));

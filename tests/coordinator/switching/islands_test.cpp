@@ -94,7 +94,9 @@ TEST_F(IslandSwitching, FeederTooLargeForTheInertiaIsRefused) {
   get_island(1).kinetic_energy_mw_s = 50;
   const SwitchingResult result = apply_command(RestoreCommand{.buses = {BusId{1}}});
   EXPECT_EQ(result.reason, "no_headroom");
-  EXPECT_THAT(result.message, HasSubstr("carries a step of 1.6 MW"));
+  EXPECT_THAT(result.message, HasSubstr("carry a step of 1.6 MW"));
+  get_island(1).governor_ramp_mw_per_s = 100;
+  EXPECT_TRUE(apply_command(RestoreCommand{.buses = {BusId{1}}}).is_accepted);
 }
 
 TEST_F(IslandSwitching, LogOfAnotherIslandBlocksNothingAndIsNotConfirmed) {
