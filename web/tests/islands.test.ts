@@ -13,6 +13,8 @@ import {
   selectPage,
   signIn,
 } from "./browser";
+import { openMockedConsole } from "./mock_cluster";
+import { makeArray, makeFleet } from "./mock_grid";
 import { readStatus, type StandIn, startStandIn, writeTwoAreas } from "./stand_in";
 
 /** The hold time of a restore, and the time for frequency to settle before it. */
@@ -124,3 +126,22 @@ test(
     await pickUpSubstation(page, standIn);
   },
 );
+
+test("lists 1,000 dead substations in part, and finds any of them", async () => {
+  const { cluster, page } = await openMockedConsole();
+  const fleet = { ...makeFleet(20), open_count: 20, dead_count: 20, dark_customer_count: 200 };
+  cluster.fleet = { dead_count: 19_980, dark_customer_count: 200_000 };
+  cluster.responses.set("/buses", {
+    items: makeArray(1_000, (index): Schemas["BusState"] => {
+      const bus = `Bay ${index}`;
+      return { bus, island: bus, is_dead: index !== 999, fleet };
+    }),
+  });
+  await page.getByRole("link", { name: /19,980 feeders. 200,000 customers/ }).click();
+  const panel = getPanel(page, "Substations with load off");
+  await expectText(panel, "First 100 of 1,000 rows");
+  await confirmCommand(page, "Pick up");
+  await expect.poll(() => cluster.commands).toMatchObject([{ substations: ["Bay 999"] }]);
+  await panel.getByLabel("Search").fill("bay 731");
+  await expectText(panel, /\b1 row.*Bay 731\s+Dead/s);
+});

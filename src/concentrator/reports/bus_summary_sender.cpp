@@ -60,7 +60,8 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard,
   for (std::size_t first = 0; first < bus_islands.size(); first += max_island_bus_count) {
     const std::shared_ptr<wire::Message> division = make_summary(now);
     division->mutable_bus_summary()->set_first_bus(first);
-    division->mutable_bus_summary()->set_bus_islands(bus_islands.substr(first, max_island_bus_count));
+    division->mutable_bus_summary()->set_bus_islands(
+        bus_islands.substr(first, max_island_bus_count));
     send_to_each(coordinators, division, outbox);
   }
   std::vector<BusReports> bus_reports(buses_.size());

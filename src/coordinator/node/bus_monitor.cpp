@@ -75,9 +75,9 @@ bool BusMonitor::is_split_at(const Line& line) const {
   const std::size_t to = to_index(line.to_bus);
   return std::ranges::any_of(divisions_, [&](const Division& division) {
     const std::string& indexes = division.bus_islands;
-    return newest_time_ - division.sent_time <= reading_timeout && std::max(from, to) < indexes.size() &&
-           indexes[from] != indexes[to] && indexes[from] != unknown_island &&
-           indexes[to] != unknown_island;
+    return newest_time_ - division.sent_time <= reading_timeout &&
+           std::max(from, to) < indexes.size() && indexes[from] != indexes[to] &&
+           indexes[from] != unknown_island && indexes[to] != unknown_island;
   });
 }
 
