@@ -28,6 +28,17 @@ A relay reports 0 pu for a missing stream too. Without `RELAY_ALARM_VOLTAGE_MISS
 An island that fails leaves the scope. Letting it wait was rejected: its feeders would close minutes after a request that they did not satisfy.
 A split with no excursion passes every check on frequency, so a closing also stores its island's kinetic energy, and is withdrawn if that falls.
 
+## What random studies found
+
+Sixty studies on two small grids, seeds from 704001000 and 704002000, each had a split, three restores and random faults. Ten broke promise 5 at first.
+
+| Studies | Cause | Change |
+|---|---|---|
+| 2 | An island of one bus had no frequency, because the concentrators had excluded that bus as a faulty sensor | Its relays' own figures count where an island has no others |
+| 1 | A substation that was unheard while it was energized closed after 29.7 s | Coordinators remember an inferred outage, and concentrators date its end by the relays |
+| 2 | The verdict judged a rejoined island by the history of one bus | It groups buses by their history |
+| 5 | The limit on one step ignored governors, and refused 1.8 MW on a 24 MW diesel | The dip is also bounded by P / sqrt(M R). One remains, seed 704002006 |
+
 ## Opening a dead area
 
 It is a third program of the same executor. Protected and unsheddable feeders stay closed, so no promise gets an exception and no relay needs a new
