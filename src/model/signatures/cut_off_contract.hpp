@@ -11,6 +11,8 @@ struct CutOffContract {
   /// within the second.
   static constexpr double promised_share = 0.6;
   static constexpr double reach_share = 0.85;
+  /// It leaves a fifth of error either way.
+  static constexpr double mean_share = (promised_share + reach_share) / 2;
 
   /// It has commanded its breaker by then for a clear loss, or else by `held_count`.
   static constexpr int clear_count = incident_response_length;

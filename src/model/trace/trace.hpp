@@ -14,6 +14,7 @@ struct TracePoint {
   float deviation_hz = std::numeric_limits<float>::quiet_NaN();  ///< From nominal frequency.
   float voltage_pu = 0;
   bool is_jump = false;  ///< A jump of phase or voltage begins at this sample.
+  float load_mw = 0;     ///< Of a relay's own feeder, or 0 if it is unknown.
 
   bool is_valid() const { return !std::isnan(deviation_hz); }
 };

@@ -180,7 +180,8 @@ double FixedStageElement::get_depth_hz() const {
   return std::max(0.0, (pickup_hz_ - stage_->threshold_hz) / scale_ - max_restraint_hz);
 }
 
-bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality quality) {
+bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality quality,
+                                      bool is_relay_shedding) {
   if (!stage_) {
     return false;
   }
@@ -206,7 +207,7 @@ bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality qualit
   const double frequency_hz = sample.frequency_hz;
   pickup_time_ = frequency_hz < pickup_hz_ ? pickup_time_ + sample_period : Duration();
   if (frequency_hz <= reset_hz_ && hold_count_ == 0) {
-    return compare_thresholds(frequency_hz);
+    return compare_thresholds(frequency_hz, !is_relay_shedding);
   }
   hold_count_ = std::max(0, hold_count_ - 1);
   below_count_ = 0;
@@ -243,7 +244,7 @@ void FixedStageElement::reset_thresholds(double frequency_hz) {
   plain_threshold_hz_ = lower_if_passed(stage_->threshold_hz);
 }
 
-bool FixedStageElement::compare_thresholds(double reading_hz) {
+bool FixedStageElement::compare_thresholds(double reading_hz, bool is_compensated) {
   const double fall_hz_per_s = trend_.compute_fall_hz_per_s(LocalTrend::max_step_count);
   // The trend rejects a phase jump, and the reading shows the end of a fall sooner.
   const double frequency_hz = std::max(reading_hz, trend_.compute_frequency_hz(fall_hz_per_s));
@@ -253,7 +254,7 @@ bool FixedStageElement::compare_thresholds(double reading_hz) {
                    std::min(1.0, to_seconds(sample_time_ - invalid_time_) / advance_recovery_s));
   const double stall_s = std::max(0.0, to_seconds(pickup_time_ - stall_timeout));
   const double threshold_hz =
-      std::max(compensated_threshold_hz_ + advance_hz, plain_threshold_hz_) +
+      std::max(is_compensated ? compensated_threshold_hz_ + advance_hz : 0, plain_threshold_hz_) +
       scale_ * stall_hz_per_s * stall_s;
   if (frequency_hz >= threshold_hz) {
     below_count_ = frequency_hz < threshold_hz + reset_margin_hz ? below_count_ : 0;

@@ -36,8 +36,9 @@ class FixedStageElement {
  public:
   FixedStageElement(std::optional<FixedStage> stage, const SystemOptions& options);
 
-  /// Takes every sample. Returns whether the element operates.
-  bool handle_sample(const Sample& sample, SampleQuality quality);
+  /// Takes every sample. Returns whether the element operates. `is_relay_shedding` suspends the
+  /// compensation, which would anticipate the same fall as the relay's own steps.
+  bool handle_sample(const Sample& sample, SampleQuality quality, bool is_relay_shedding = false);
 
   /// Call it after `handle_sample`. Returns whether a loss is collapsing the voltage, which sheds
   /// so much load that frequency reaches no stage before machines slip.
@@ -49,7 +50,7 @@ class FixedStageElement {
  private:
   double get_depth_hz() const;
   void reset_thresholds(double frequency_hz);
-  bool compare_thresholds(double reading_hz);
+  bool compare_thresholds(double reading_hz, bool is_compensated);
 
   std::optional<FixedStage> stage_;
   double scale_;  ///< `nominal_hz` over 50 Hz.

@@ -59,7 +59,7 @@ struct Protection::Implementation : ProtectionState {
     } else {
       const double deviation_hz = sample.frequency_hz - settings.options.nominal_hz;
       disturbances.add_sample(sample_index, deviation_hz, sample.voltage_pu);
-      local.add_sample(sample_index, deviation_hz, sample.voltage_pu);
+      local.add_sample(sample_index, deviation_hz, sample.voltage_pu, sample.load_mw);
     }
     // A relay with a backlog reads its old samples before the summary that is waiting.
     if (connection.may_decide_alone(sample.time) && tables.get_latched().is_fresh(now.monotonic)) {
@@ -162,7 +162,10 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   if (state.quality == SampleQuality::valid && state.baseline) {
     state.apply_baseline(now, sample, output);
   }
-  const bool is_below_stage = state.fixed_stage.handle_sample(sample, state.quality);
+  const bool is_below_stage =
+      state.fixed_stage.handle_sample(sample, state.quality,
+                                      state.local.get_state() == LocalState::standalone &&
+                                          state.tables.get_latched().is_fresh(now.monotonic));
   // A fresh table sheds a loss before the voltage collapses, and in order.
   const bool is_collapsing = state.fixed_stage.detect_voltage_collapse(sample, state.quality) &&
                              state.is_adaptive() &&

@@ -12,8 +12,11 @@ constexpr double min_clearing_pu = 0.03;
 /// A lower voltage is a failed input or a dead bus, and not a line fault.
 constexpr double dead_input_pu = 0.02;
 
-/// Most buses see a larger step of voltage in the smallest promised trip, and none in switching.
-constexpr double min_loss_step_pu = 0.015;
+// The second differences of a jump exceed those of local switching and of any swing. They also
+// exceed 5 of their own standard deviations, which is this many of a sample's.
+constexpr double min_jump_hz = 0.05;
+constexpr double min_jump_pu = 0.012;
+constexpr double jump_sigma_count = 12;
 
 /// A shed of 1% of the load causes about this pulse of frequency.
 constexpr double min_shed_pulse_hz = 0.015;
@@ -21,15 +24,13 @@ constexpr double min_shed_pulse_hz = 0.015;
 /// The second difference of levels this far apart is about the amplitude of a swing near 1 Hz.
 constexpr int swing_lag_count = count_samples(200ms);
 
-/// Load follows voltage with an exponent near 1, and one bus's change shows this share of it.
-constexpr double relief_exponent = 0.75;
-
 /// A sample inside the steady band cancels this many below it.
 constexpr int steady_sample_weight = 4;
 
 }  // namespace
 
-void BusMonitor::add_sample(SampleIndex index, double deviation_hz, double voltage_pu) {
+void BusMonitor::add_sample(SampleIndex index, double deviation_hz, double voltage_pu,
+                            double load_mw) {
   if (index - std::exchange(valid_index_, index) > ShedSchedule::max_fault_count) {
     detector_.add_gap();
   }
@@ -45,8 +46,9 @@ void BusMonitor::add_sample(SampleIndex index, double deviation_hz, double volta
   frequency_sigma_hz_ = detector_.get_frequency_sigma_hz();
   voltage_sigma_pu_ = detector_.get_voltage_sigma_pu();
   const bool is_jump = detector_.add_sample(deviation_hz, voltage_pu);
-  trace_.add_point(index,
-                   {static_cast<float>(deviation_hz), static_cast<float>(voltage_pu), is_jump});
+  trace_.add_point(index, {static_cast<float>(deviation_hz), static_cast<float>(voltage_pu),
+                           is_jump, static_cast<float>(load_mw)});
+  track_disturbance();
   low_count_ = deviation_hz < -schedule_.low_fall_hz
                    ? low_count_ + 1
                    : std::max(0, low_count_ - steady_sample_weight);
@@ -58,6 +60,33 @@ void BusMonitor::add_blocked_sample(SampleIndex index, double voltage_pu) {
     clearing_index_ = index;
   }
   trace_.add_point(index, {});
+  track_disturbance();
+}
+
+void BusMonitor::track_disturbance() {
+  const SampleIndex now = get_now();
+  const double jump_hz = std::max(min_jump_hz, jump_sigma_count * frequency_sigma_hz_);
+  const double jump_pu = std::max(min_jump_pu, jump_sigma_count * voltage_sigma_pu_);
+  const auto is_smooth = [&](float TracePoint::*member, double limit) {
+    return std::abs(trace_.get_point(now).*member - 2 * trace_.get_point(now - 1).*member +
+                    trace_.get_point(now - 2).*member) < limit;
+  };
+  if (is_smooth(&TracePoint::deviation_hz, jump_hz) &&
+      is_smooth(&TracePoint::voltage_pu, jump_pu)) {
+    return;
+  }
+  const bool is_first = now - std::exchange(abrupt_index_, now) > schedule_.jump_count;
+  const SampleIndex age = now - disturbance_.onset_index;
+  if (age > ShedSchedule::standalone_count) {
+    disturbance_ = {now, now, now};
+  } else if (is_first && age > ShedSchedule::max_fault_count) {
+    if (!(measure_kink(&TracePoint::deviation_hz, now - 1, now) > -jump_hz &&
+          measure_kink(&TracePoint::voltage_pu, now - 1, now) > -jump_pu)) {
+      disturbance_.onset_index = disturbance_.clear_index = now;
+    }
+  } else if (is_first || now - disturbance_.clear_index <= schedule_.jump_count + 1) {
+    disturbance_.clear_index = get_smooth_index();
+  }
 }
 
 void BusMonitor::detect_pause(SampleIndex index) {
@@ -87,19 +116,6 @@ double BusMonitor::measure_kink(float TracePoint::*member, SampleIndex index,
   return trace_.get_point(last).*member - value - slope * static_cast<double>(last - before);
 }
 
-std::optional<SampleIndex> BusMonitor::find_loss_jump(SampleIndex oldest) const {
-  for (SampleIndex index = oldest, last = oldest + schedule_.jump_count - 1; last <= get_now();
-       ++index, ++last) {
-    if (trace_.get_point(index).is_jump &&
-        trace_.get_point(index - 2).voltage_pu - trace_.get_point(last).voltage_pu >
-            min_loss_step_pu &&
-        measure_kink(&TracePoint::voltage_pu, index, last) < -min_loss_step_pu) {
-      return index;
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<SampleIndex> BusMonitor::find_shed_jump(SampleIndex oldest) const {
   for (SampleIndex index = oldest; index <= get_now(); ++index) {
     const SampleIndex end = std::min(get_now() + 1, index + schedule_.jump_count);
@@ -114,16 +130,6 @@ std::optional<SampleIndex> BusMonitor::find_shed_jump(SampleIndex oldest) const 
     }
   }
   return std::nullopt;
-}
-
-double BusMonitor::measure_relief_mw(const SwingModel& model, SampleIndex onset, SampleIndex first,
-                                     SampleIndex last) const {
-  const auto voltage_pu = trace_.find_median(&TracePoint::voltage_pu, first, last);
-  const auto earlier_pu = trace_.find_median(
-      &TracePoint::voltage_pu, onset - ShedSchedule::max_fault_count, onset - schedule_.jump_count);
-  return voltage_pu && earlier_pu
-             ? relief_exponent * model.get_load_mw() * (1 - *voltage_pu / *earlier_pu)
-             : 0;
 }
 
 double BusMonitor::measure_swing_hz(SampleIndex first) const {

@@ -5,6 +5,15 @@
 
 namespace zomara {
 
+/// A jump at a bus that may be a fault, a loss or both.
+struct Disturbance {
+  SampleIndex onset_index = to_sample_index(distant_past);
+  /// The first sample after the jumps that may belong to its fault.
+  SampleIndex clear_index = onset_index;
+  /// The samples before this one are steady. It is earlier than the onset in a series of events.
+  SampleIndex series_index = onset_index;
+};
+
 /// One bus's recent samples, and the measurements of them that need no explanation of an event.
 class BusMonitor {
  public:
@@ -13,8 +22,8 @@ class BusMonitor {
         undervoltage_pu_(options.undervoltage_pu),
         detector_(schedule_.jump_count) {}
 
-  // Each `index` is later than the newest.
-  void add_sample(SampleIndex index, double deviation_hz, double voltage_pu);
+  // Each `index` is later than the newest. `load_mw` is the feeder's, or 0 if that is unknown.
+  void add_sample(SampleIndex index, double deviation_hz, double voltage_pu, double load_mw = 0);
   void add_blocked_sample(SampleIndex index, double voltage_pu);
 
   const ShedSchedule& get_schedule() const { return schedule_; }
@@ -31,6 +40,12 @@ class BusMonitor {
   /// The newest sample that a fault blocked, or at which the voltage rose as when one clears.
   SampleIndex get_clearing_index() const { return clearing_index_; }
 
+  /// The newest. A shed begins none while the bus is still disturbed.
+  const Disturbance& get_disturbance() const { return disturbance_; }
+
+  /// The first sample after the newest jump of any kind.
+  SampleIndex get_smooth_index() const { return abrupt_index_ - 1; }
+
   /// The first sample after the newest gap that could hide a whole shed.
   SampleIndex get_resumption_index() const { return resumption_index_; }
 
@@ -42,19 +57,13 @@ class BusMonitor {
   /// The last sample from `oldest` on whose level is within `margin_hz` of the highest.
   SampleIndex find_fall_start(SampleIndex oldest, double margin_hz) const;
 
-  // The first jump from `oldest` on that looks like a loss, which lowers the voltage, or like a
-  // shed, which advances the phase and raises the voltage. A swing does neither abruptly.
-  std::optional<SampleIndex> find_loss_jump(SampleIndex oldest) const;
+  /// The first jump from `oldest` on that looks like a shed, which advances the phase and raises
+  /// the voltage. A swing does neither abruptly.
   std::optional<SampleIndex> find_shed_jump(SampleIndex oldest) const;
 
   /// The deficit that inertia, governors and load damping cover from `first` to `last`. A tapered
   /// window suppresses swings. It is 0 if no sample is valid.
   double measure_imbalance_mw(const SwingModel& model, SampleIndex first, SampleIndex last) const;
-
-  /// The load that the change of voltage since `onset` has removed from `first` to `last`. It is
-  /// negative in an overvoltage, and 0 with no valid sample.
-  double measure_relief_mw(const SwingModel& model, SampleIndex onset, SampleIndex first,
-                           SampleIndex last) const;
 
   /// About the amplitude of the swings between machines, from `first` to the newest sample.
   double measure_swing_hz(SampleIndex first) const;
@@ -63,11 +72,14 @@ class BusMonitor {
   /// How far `member` has left the line of the samples before the jump at `index`, by `last`.
   double measure_kink(float TracePoint::*member, SampleIndex index, SampleIndex last) const;
   void detect_pause(SampleIndex index);
+  void track_disturbance();
 
   ShedSchedule schedule_;
   double undervoltage_pu_;
   JumpDetector detector_;
   Trace trace_;
+  Disturbance disturbance_;
+  SampleIndex abrupt_index_ = to_sample_index(distant_past);  ///< Of a large second difference.
   double frequency_sigma_hz_ = 0;
   double voltage_sigma_pu_ = 0;
   int low_count_ = 0;

@@ -4,7 +4,7 @@
 
 namespace zomara {
 
-// The rules that size a fall of frequency by the swing equation alone, and need no explanation.
+// The rules that size a fall of frequency by the power balance alone, and need no explanation.
 
 /// Acts when frequency leaves no time to wait.
 std::optional<RuleResult> apply_emergency_rule(const RuleContext& context);

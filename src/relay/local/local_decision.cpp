@@ -66,8 +66,9 @@ void LocalDecision::end_incident() {
   tracker_.clear_candidate();
 }
 
-void LocalDecision::add_sample(SampleIndex index, double deviation_hz, double voltage_pu) {
-  bus_.add_sample(index, deviation_hz, voltage_pu);
+void LocalDecision::add_sample(SampleIndex index, double deviation_hz, double voltage_pu,
+                               double load_mw) {
+  bus_.add_sample(index, deviation_hz, voltage_pu, load_mw);
   advance_time();
 }
 

@@ -22,7 +22,7 @@ class LocalDecision {
   void set_header(std::shared_ptr<const wire::TableHeader> header);
 
   // One of these takes each sample, while connected too. Supervision decides which.
-  void add_sample(SampleIndex index, double deviation_hz, double voltage_pu);
+  void add_sample(SampleIndex index, double deviation_hz, double voltage_pu, double load_mw = 0);
   void add_blocked_sample(SampleIndex index, double voltage_pu);
 
   /// Applies the rules to the newest sample. Call it unless a summary has recently arrived, or the

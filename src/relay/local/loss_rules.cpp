@@ -33,9 +33,6 @@ constexpr double size_error_share = 0.09;
 /// An over-shed is final and an under-shed is not, so the whole amount is this quantile.
 constexpr double whole_quantile = 0.35;
 
-/// The whole amount allows for this share of the failed relays, so it is in tolerance with none.
-constexpr double replaced_share = 0.65;
-
 /// The whole amount is within the tolerance of this quantile, with two mean feeders to spare. It
 /// gives up at most the same share of itself for that.
 constexpr double over_shed_risk = 0.2;
@@ -43,6 +40,12 @@ constexpr double over_shed_risk = 0.2;
 /// After a unit's shed, frequency falls as far as the trip would lower it in this time. The
 /// exciters overshoot.
 constexpr double overshoot_s = 0.4;
+
+/// Voltage relief and swings can hide all but this share of the fall that a loss should cause.
+constexpr double min_fall_share = 0.2;
+
+/// One bus can lead the grid's frequency by a quarter of its fall, so it outwaits a limit that far.
+constexpr double lead_ratio = 1.25;
 
 /// The position at which staying closed and opening are equally likely to break a promise. Only a
 /// loss from `min_loss_mw` requires an opening.
@@ -53,10 +56,8 @@ double compute_share_mw(const LossBelief& belief, double min_loss_mw) {
              opening_risk + belief.compute_probability_below(mw / allowed_share);
     });
   };
-  // The first leaves a fifth of error either way. The second passes the reach of one size only as
-  // far as the promise for a larger one requires.
-  return std::max(find_position_mw((Contract::promised_share + Contract::reach_share) / 2,
-                                   Contract::reach_share),
+  // The second passes the reach of one size only as far as the promise for a larger one requires.
+  return std::max(find_position_mw(Contract::mean_share, Contract::reach_share),
                   find_position_mw(ShedSchedule::cut_off_share, ordered_share));
 }
 
@@ -272,8 +273,14 @@ std::optional<RuleResult> size_loss(const RuleContext& context, const LossBelief
     const double limit_mw =
         ShedSchedule::max_shed_ratio * (belief.compute_quantile_mw(over_shed_risk) - dropped_mw) -
         2 * context.get_feeder_mw();
-    position_mw = std::clamp(limit_mw, (1 - over_shed_risk) * mw,
-                             mw / (1 - replaced_share * context.failed_share));
+    // A fleet replaces failed relays itself, and a later rank would break its order. It is late in
+    // a fault.
+    const bool may_have_fleet = belief.compute_mean([](const LossExplanation& loss) {
+      return loss.has_fault || loss.shed_share > min_shed_share;
+    }) > 0.5;
+    position_mw =
+        std::clamp(limit_mw, (1 - over_shed_risk) * mw,
+                   may_have_fleet ? mw : mw / (1 - replaced_share * context.failed_share));
     // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
     position_mw /= std::max(1.0, context.inputs.load_ratio);
   } else if (dropped_mw > 0) {

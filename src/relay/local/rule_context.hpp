@@ -43,21 +43,14 @@ inline constexpr double min_certainty = 0.9;
 /// An imbalance within this share of the load is switching or the wander of demand.
 inline constexpr double wander_share = 0.01;
 
-/// One bus's RoCoF can exceed the grid's by a third, and a top-up opens a random sample of feeders,
-/// so each sheds this share of its measurement.
-inline constexpr double measured_share = 0.75;
-
 /// A smaller share of a loss is further from the edge of the tolerance than a step's own error.
 inline constexpr double min_step_share = 0.035;
 
-/// Voltage relief and swings can hide all but this share of the fall that a loss should cause.
-inline constexpr double min_fall_share = 0.2;
-
-/// One bus can lead the grid's frequency by a quarter of its fall, so it outwaits a limit that far.
-inline constexpr double lead_ratio = 1.25;
-
 /// From the middle of a level's samples until the breakers have opened.
 inline constexpr double lead_s = 0.1;
+
+/// The whole amount allows for this share of the failed relays, so it is in tolerance with none.
+inline constexpr double replaced_share = 0.65;
 
 /// All that a rule may read.
 struct RuleContext {
@@ -80,6 +73,11 @@ struct RuleContext {
   SampleIndex get_settled_index() const { return step_index + schedule.get_settling_count(); }
 
   double get_feeder_mw() const { return header.load_mw() / std::max(header.feeder_count(), 1U); }
+
+  /// The load that is still connected if every relay has this one's position.
+  double get_closed_mw() const {
+    return std::max(0.0, incident.model.get_load_mw() - (1 - failed_share) * incident.position_mw);
+  }
 
   /// Whether the relay has missed samples near or after `onset`. A fleet has then replaced it.
   bool was_paused_since(SampleIndex onset) const {

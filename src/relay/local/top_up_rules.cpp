@@ -1,6 +1,7 @@
 #include "relay/local/top_up_rules.hpp"
 
 #include "model/signatures/cut_off_contract.hpp"
+#include "relay/local/power_balance.hpp"
 #include "relay/local/remainder.hpp"
 
 namespace zomara {
@@ -26,6 +27,15 @@ constexpr double recovery_excess_share = 0.05;
 /// The band applies to every bus, and the worst swings about this many times as far as most.
 constexpr double worst_swing_ratio = 1.5;
 
+/// One bus's RoCoF can exceed the grid's by a third, and a top-up opens a random sample of feeders,
+/// so each sheds this share of its measurement.
+constexpr double measured_share = 0.75;
+
+// With no explanation of the loss, an exact shed leaves about this share as an imbalance, because
+// power travels further. The relief of one bus has this weight against its own local error.
+constexpr double unexplained_imbalance_share = 0.05;
+constexpr double relief_weight = 0.3;
+
 /// The progress of the shed for the last loss, by the samples from `first`.
 ShedProgress measure_progress(const RuleContext& context, SampleIndex first, bool is_first_check) {
   const LocalIncident& incident = context.incident;
@@ -50,10 +60,17 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
       std::sqrt(feeder_mw * (feeder_mw / 3 + failed_mw) + std::pow(failed_mw / 3, 2) +
                 std::pow(load_change * total_mw, 2) +
                 std::pow(later_check_sigma * (total_mw + loss.earlier_mw), 2));
+  double measured_mw = context.measure_imbalance_mw(first, context.now) - baseline_mw;
+  if (loss.belief.explanations.empty() && incident.position_mw > 0) {
+    measured_mw = context.get_closed_mw() *
+                      (compute_generation_share(context, measured_mw) +
+                       relief_weight * measure_relief_share(context, incident.start_index, first,
+                                                            context.now)) -
+                  unexplained_imbalance_share * open_mw;
+  }
   return {{open_mw, open_sigma_mw},
           loss.sized_mw,
-          {context.measure_imbalance_mw(first, context.now) - baseline_mw -
-               (is_first_check ? overshoot_share * open_mw : 0),
+          {measured_mw - (is_first_check ? overshoot_share * open_mw : 0),
            swing_error_per_s * context.bus.measure_swing_hz(first) *
                incident.model.get_inertia(context.now)},
           is_first_check ? first_check_sigma : later_check_sigma,

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
@@ -218,10 +217,8 @@ TEST_F(CutOffRelay, FleetWithNoNetworkCompletesAShedAfterALineFault) {
   }
 }
 
-// A fleet that waits for the clearing can open after a relay has taken it for absent.
-using KnownIssueCutOffRelay = CutOffRelay;
-
-TEST_F(KnownIssueCutOffRelay, SomeBusesMisjudgeATripInsideADeepLineFault) {
+// The fleet waits for the clearing, so it can open after a relay has taken it for absent.
+TEST_F(CutOffRelay, OpensWithinATripInsideADeepLineFaultAndNotBeyondIt) {
   std::size_t case_count = 0;
   std::map<double, std::size_t> trip_counts{{0.3, 0}, {0.58, 0}, {1.02, 0}};
   for (const std::uint32_t unit : {0, 2, 4}) {
@@ -235,8 +232,7 @@ TEST_F(KnownIssueCutOffRelay, SomeBusesMisjudgeATripInsideADeepLineFault) {
   }
   EXPECT_EQ(trip_counts[0.3], case_count);
   EXPECT_EQ(trip_counts[0.58], case_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trip_counts[1.02], 0), "");
-  EXPECT_LE(trip_counts[1.02], 0.05 * case_count);
+  EXPECT_EQ(trip_counts[1.02], 0);
 }
 
 }  // namespace

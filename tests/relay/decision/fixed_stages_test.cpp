@@ -76,7 +76,7 @@ struct TestElement {
     for (; timeout > 0s; timeout -= sample_period) {
       sample.time += sample_period;
       sample.frequency_hz -= fall_hz_per_s * to_seconds(sample_period);
-      if (element.handle_sample(sample, quality)) {
+      if (element.handle_sample(sample, quality, is_relay_shedding)) {
         return true;
       }
     }
@@ -84,6 +84,7 @@ struct TestElement {
   }
 
   FixedStageElement element;
+  bool is_relay_shedding = false;
   Sample sample{.time = GridTime(1000s), .voltage_pu = 1};
 };
 
@@ -103,6 +104,13 @@ TEST(FixedStageElement, OperatesEarlierInAFasterFall) {
 TEST(FixedStageElement, OperatesOnlyBelowItsThresholdWithoutCompensation) {
   TestElement relay(middle_threshold_hz);
   relay.element = {FixedStage{middle_threshold_hz, 0.06, false}, {}};
+  EXPECT_TRUE(relay.run_until_trip(3s, 1));
+  EXPECT_NEAR(relay.sample.frequency_hz, middle_threshold_hz - 0.07, 0.02);
+}
+
+TEST(FixedStageElement, DoesNotAnticipateAFallThatItsRelaySheds) {
+  TestElement relay(middle_threshold_hz);
+  relay.is_relay_shedding = true;
   EXPECT_TRUE(relay.run_until_trip(3s, 1));
   EXPECT_NEAR(relay.sample.frequency_hz, middle_threshold_hz - 0.07, 0.02);
 }

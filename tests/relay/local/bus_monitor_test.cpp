@@ -46,13 +46,24 @@ TEST_F(BusMeasurements, OnlyMissingSamplesAreAPause) {
 }
 
 TEST_F(BusMeasurements, TellsTheJumpOfALossFromThatOfAShed) {
-  add_fall(400ms, 0.5, 0.95);
-  EXPECT_EQ(bus.find_loss_jump(onset - 10), onset);
+  add_fall(600ms, 0.5, 0.95);
+  EXPECT_EQ(bus.get_disturbance().onset_index, onset);
   EXPECT_EQ(bus.find_shed_jump(onset - 10), std::nullopt);
   const SampleIndex shed_index = bus.get_now() + 1;
   add_shed(200ms);
   EXPECT_EQ(bus.find_shed_jump(onset), shed_index);
-  EXPECT_EQ(bus.find_loss_jump(shed_index), std::nullopt);
+  EXPECT_EQ(bus.get_disturbance().onset_index, onset);
+  EXPECT_EQ(bus.get_disturbance().clear_index, onset);
+}
+
+TEST_F(BusMeasurements, DisturbanceIsClearAfterItsFaultAndKeepsItsSeries) {
+  add_blocked_samples(300ms, 0.4);
+  add_steady_samples(700ms);
+  EXPECT_EQ(bus.get_disturbance().onset_index, onset);
+  EXPECT_EQ(bus.get_disturbance().clear_index, onset + count_samples(300ms));
+  add_fall(200ms, 1, 0.95);
+  EXPECT_EQ(bus.get_disturbance().onset_index, onset + count_samples(1s));
+  EXPECT_EQ(bus.get_disturbance().series_index, onset);
 }
 
 TEST_F(BusMeasurements, FallStartsAtTheLastSampleNearThePeak) {

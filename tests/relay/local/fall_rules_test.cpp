@@ -1,7 +1,6 @@
 #include "relay/local/fall_rules.hpp"
 
 #include "relay/local/rule_fixture.hpp"
-#include "relay/local/swing_belief.hpp"
 
 namespace zomara {
 namespace {
@@ -23,36 +22,34 @@ class FallRules : public RuleFixture {
   }
 };
 
-TEST_F(FallRules, SwingBeliefNamesTheUnitWhoseOutputIsNearTheImbalance) {
-  add_fall(600ms, 0.8);
-  const LossBelief belief = infer_swing_belief(make_context(), onset, onset + 6, bus.get_now());
-  EXPECT_EQ(belief.explanations.front().unit, 1U);
-  EXPECT_NEAR(belief.compute_quantile_mw(0.5), 100, 1);
-}
-
-TEST_F(FallRules, SwingBeliefAddsTheLoadThatALowVoltageRemoves) {
-  add_fall(600ms, 0.5, 0.92);
-  EXPECT_NEAR(
-      infer_swing_belief(make_context(), onset, onset + 6, bus.get_now()).compute_quantile_mw(0.5),
-      100, 1);
-}
-
-TEST_F(FallRules, SwingBeliefIsEmptyInARise) {
-  add_fall(600ms, -0.3);
-  EXPECT_TRUE(infer_swing_belief(make_context(), onset, onset, bus.get_now()).explanations.empty());
-}
-
-TEST_F(FallRules, EmergencyOpensAnUnexplainedTripBeforeTheEndOfTheHold) {
+TEST_F(FallRules, EmergencyOpensMostOfAnUnexplainedLossOnceTheHoldHasEnded) {
   const RuleResult result = run_fall(apply_emergency_rule, 2s, 0.85).value_or(RuleResult());
-  EXPECT_GT(reading.deviation_hz, -0.6);
-  EXPECT_NEAR(result.position_mw, 100, 3);
+  EXPECT_NEAR(reading.deviation_hz, -0.68, 0.04);
+  // The fall shows 90 MW of 700, and the units that are left have that much less inertia.
+  EXPECT_NEAR(result.position_mw, 0.8 * 80, 3);
   EXPECT_TRUE(result.has_missed_shed);
 }
 
 TEST_F(FallRules, EmergencyOutwaitsTheHoldAfterAFault) {
   add_blocked_samples(100ms, 0.4);
   EXPECT_TRUE(run_fall(apply_emergency_rule, 2s, 0.85));
-  EXPECT_NEAR(reading.deviation_hz, -0.73, 0.04);
+  EXPECT_NEAR(reading.deviation_hz, -0.68, 0.04);
+}
+
+TEST_F(FallRules, EmergencyWaitsLongerInAFaultThanAfterItsClearing) {
+  EXPECT_FALSE(run_fall(apply_emergency_rule, 320ms, 2, 0.85));
+  EXPECT_TRUE(run_fall(apply_emergency_rule, 120ms, 0.5, 0.9));
+}
+
+TEST_F(FallRules, EmergencyOpensTheImportOfASmallIslandAsAShareOfTheTable) {
+  // Its units supply half of its load, so it falls as the grid would for a deficit of all 700 MW.
+  const RuleResult result = run_fall(apply_emergency_rule, 1s, 7).value_or(RuleResult());
+  EXPECT_NEAR(result.position_mw, 350, 10);
+}
+
+TEST_F(FallRules, EmergencyIgnoresThePulseOfAPhaseJump) {
+  add_fall(60ms, 0, 0.98);
+  EXPECT_FALSE(run_fall(apply_emergency_rule, 60ms, 25));
 }
 
 TEST_F(FallRules, EmergencyRaisesAShareToTheWholeLoss) {
@@ -66,7 +63,8 @@ TEST_F(FallRules, EmergencyTakesAFallWithNoJumpAfterAShedForASwing) {
   set_step(make_trip_belief(1), 100, LocalState::standalone);
   const RuleResult result = run_fall(apply_emergency_rule, 3s, 1.2).value_or(RuleResult());
   EXPECT_EQ(result.rule, LocalRule::emergency);
-  EXPECT_NEAR(reading.deviation_hz, -1, 0.05);
+  EXPECT_NEAR(reading.deviation_hz, -0.82, 0.05);
+  EXPECT_LT(result.position_mw, 100 + 0.6 * 120);
 }
 
 TEST_F(FallRules, EmergencyShedsNothingForTheLoadOfAnOvervoltage) {
@@ -81,14 +79,22 @@ TEST_F(FallRules, EmergencySizesAFurtherLossFromItsJump) {
   add_steady_samples(3s);
   const RuleResult result = run_fall(apply_emergency_rule, 3s, 0.7, 0.97).value_or(RuleResult());
   EXPECT_GT(reading.deviation_hz, -0.9);
-  EXPECT_NEAR(result.position_mw, 270, 3);
+  // An eighth of the 530 MW that are closed: 10% slow the rotors, and the voltage removes 3%.
+  EXPECT_NEAR(result.position_mw, 170 + 0.8 * 530 / 8, 3);
+  EXPECT_EQ(result.loss.value_or(LocalLoss()).earlier_mw, 170);
 }
 
 TEST_F(FallRules, FallOpensAShareAtTheEndOfTheHold) {
   const RuleResult result = run_fall(apply_fall_rule, 3s, 0.45).value_or(RuleResult());
   EXPECT_NEAR(bus.get_now() - onset, CutOffContract::held_count, 3);
-  EXPECT_GT(result.position_mw, CutOffContract::promised_share * 60);
-  EXPECT_LT(result.position_mw, CutOffContract::reach_share * 60);
+  EXPECT_GT(result.position_mw, CutOffContract::promised_share * 50);
+  EXPECT_LT(result.position_mw, CutOffContract::reach_share * 50);
+}
+
+TEST_F(FallRules, FallTakesTheSizeOfACandidateThatTheBalanceConfirms) {
+  set_candidate(make_trip_belief(2));
+  EXPECT_NEAR(run_fall(apply_fall_rule, 3s, 0.45).value_or(RuleResult()).position_mw,
+              CutOffContract::mean_share * 60, 1);
 }
 
 TEST_F(FallRules, FallIgnoresGenerationThatHasReturned) {

@@ -15,6 +15,7 @@ class RuleFixture : public testing::Test {
   struct Reading {
     double deviation_hz = 0;
     double voltage_pu = 1;
+    double load_mw = 0;  ///< 0 if it is not measured.
   };
 
   static constexpr SampleIndex onset = 50'000;
@@ -34,7 +35,7 @@ class RuleFixture : public testing::Test {
   void add_samples(Duration duration, const std::function<Reading(double)>& get_reading) {
     for (int count = 1; count <= count_samples(duration); ++count) {
       reading = get_reading(to_seconds(count * sample_period));
-      bus.add_sample(bus.get_now() + 1, reading.deviation_hz, reading.voltage_pu);
+      bus.add_sample(bus.get_now() + 1, reading.deviation_hz, reading.voltage_pu, reading.load_mw);
     }
   }
 

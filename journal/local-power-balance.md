@@ -1,0 +1,62 @@
+# A relay's own power balance
+
+## Problem
+
+With no network, 51 of 140 trips at a fault's clearing broke a promise, and 3 collapsed. So did 67 of 200 splits. The filter has no response for
+these events, so the swing belief sized them. It guessed the load that a low voltage removes, and then named the nearest single unit.
+
+Plots of the plant showed why that fails. On this weak grid the load moves by 10 to 25% with the voltage, which is as much as the loss. Its exponent
+is anything from 0.3 to 2.8. But each relay already samples its feeder's MW, and the decision never read it.
+
+## Method
+
+A throw-away harness ran the plant, one decision for each bus, the fixed stages, the verdict and the oracle, with no network and cached models. It took
+0.5 s a scenario, or 0.1 s with the filter off. It also ran beside a scripted fleet, and dumped unshed traces. Seeds 702,000,000 to 702,000,799 guided the work.
+A count of 30 varies by about 4. The harness counts a relay that stays closed within 60% apart from the other failures.
+
+## The measurement
+
+The mean over all buses of the estimate, over the true loss, 0.8 s after the clearing. The range is from 5 to 95% of the trips.
+
+| Relief term | Range | One bus |
+|---|---|---|
+| 0.75 times the dip | 0.62 to 1.30 | 0.49 to 1.50 |
+| The feeder's own load | 0.89 to 1.19 | 0.56 to 1.51 |
+
+One bus is no better, but the error that all buses share halves. So the estimate must stay linear: naming a unit turns local errors into a common one.
+
+A regression on Legendre terms of each trace found that a plain end-to-end fall beats a tapered window: 0.21 against 0.25 rms at 0.8 s, and 0.16 against 0.22 at 1.2 s.
+
+Dividing by one plus the inertial share makes the estimate right in an island, because inertia for each MW differs little between units. Tables with the imports and
+ranks of plausible cuts were rejected. This grid has hundreds of cuts of up to three lines, and one bus cannot tell neighbouring cuts apart.
+
+## Each step
+
+The filter was off. Each row includes the kept rows above it. The columns are broken scenarios of 200 trips at a clearing and of 240 splits, and faults that open of about 330.
+
+| Step | Trips | Splits | Faults | Kept |
+|---|---|---|---|---|
+| The balance, with 90% of it as the first step | 74 | 63 | | Yes |
+| 75% | 74 | 69 | | 80% |
+| That, and top-ups less 5% of the open load | 70 | 67 | | Yes |
+| That 75%, and top-ups with 0.3 of the relief | 64 | 72 | | Yes |
+| That 75%, and the deficit's further fall in the trigger | 60 | 73 | | Yes |
+| Those three together | 38 | 66 | | |
+| A second step after 3 samples, for 10 | 45 | 70 | | No |
+| The whole deficit if it is over 35% of the load, and further steps of 60% | 34 | 56 | 12 | Yes |
+| The further fall only from 0.4 s after a jump | 46 | 64 | 8 | No |
+| That, with the end-to-end fall | 45 | 59 | 7 | Yes |
+| The further fall only once a fault has cleared, and a trigger at 49.1 Hz | 31 | 61 | 4 | Yes |
+| A trigger at 49.44 Hz with no sign of a fault, as before | 33, as with it off | | 8, against 6 | No |
+
+Suspending the fixed stages' advance cut the collapsed islands from 17 to 13. Without the 6% for failed relays once a fleet may have shed, 8 buses of 7,600 passed a
+fleet's cut, against 107.
+
+## Failures and wrong guesses
+
+- **Holding the fixed stages** during a step did nothing. The stages that were passed meanwhile then opened together.
+- **Faster steps in a small island** over-shed. For 150 ms after a shed, the load angle and the overvoltage imitate a further fall. Fixed stages collapse the same islands.
+- **A window that began after a rising jump** once held a trip's pulse, and 8 buses opened nearly everything. Any jump after a quiet time now begins a disturbance, and an emergency needs four smooth samples.
+- **The mean of the peak and the lasting deficit** for a share broke 36 trips, against 30.
+- **A share of 79% for 72%** beside a fleet changed nothing: 49 buses stayed closed, against 51.
+- If a line opens shortly before the last, the judged import can be 50 MW where the lasting imbalance is 79. No measurement of the island gives the former.
