@@ -87,6 +87,9 @@ void for_each_row(std::span<Response> responses, Function visit_row) {
   }
   for (Response& response : responses) {
     visit_row(response.surplus, Predictor{zero, zero});
+    for (auto& row : response.relief) {
+      visit_row(row, Predictor{zero, zero});
+    }
   }
 }
 

@@ -13,7 +13,7 @@
 namespace zomara {
 namespace {
 
-constexpr std::uint32_t format_version = 100;
+constexpr std::uint32_t format_version = 101;
 
 // These limit the memory that malformed content can take. Each is over three times the real one.
 constexpr std::size_t max_grid_size = 1 << 20;
@@ -50,7 +50,7 @@ bool is_finite_signature(std::span<const SignatureRow> signature) {
 
 bool is_finite_incident(const IncidentResponse& response) {
   return is_finite_signature(response.loss) && is_finite_signature(response.shed) &&
-         is_finite_signature({&response.surplus, 1});
+         is_finite_signature({&response.surplus, 1}) && is_finite_signature(response.relief);
 }
 
 /// Leaves the grid in `message.grid()`. Returns the error, or an empty string.

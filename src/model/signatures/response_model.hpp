@@ -41,6 +41,11 @@ struct SignatureRow {
 /// An incident response covers one second, which is most of a period of the slowest swing.
 inline constexpr int incident_response_length = 50;
 
+/// The ages in samples that bound the blocks of `IncidentResponse::relief`. The last ends just
+/// before a relay with no network decides.
+inline constexpr std::array<int, 5> relief_block_ages{1, 4, 8, 13, 19};
+inline constexpr int relief_block_count = relief_block_ages.size() - 1;
+
 /// The loss of one source and its shed, for each MW and at every sample. All rows share their
 /// factors, so what a relay learns from the loss also predicts the shed and the surplus.
 struct IncidentResponse {
@@ -53,6 +58,8 @@ struct IncidentResponse {
   Rows shed;
   /// The surplus that remains once as much load is shed, because voltages and line losses change.
   SignatureRow surplus;
+  /// For each block, the mean share of the bus's load that voltage and motors remove, with no shed.
+  std::array<SignatureRow, relief_block_count> relief;
 };
 
 /// False for an incident source that is a short circuit or a line opening.

@@ -67,6 +67,21 @@ struct MeasuredSystem {
     previous_pu = phasors_pu;
   }
 
+  /// Adds the relief of each bus at `age`, times `gain`, to the mean of its block.
+  void add_relief(int age, const Batch& batch, Real gain) const {
+    const auto* end = std::ranges::upper_bound(relief_block_ages, age);
+    if (end == relief_block_ages.begin() || end == relief_block_ages.end()) {
+      return;
+    }
+    const auto block = end - relief_block_ages.begin() - 1;
+    for (std::uint32_t bus = 0; bus < aligned_pu.size(); ++bus) {
+      float* lanes =
+          &batch.results.reliefs(batch.first_row, Eigen::Index{bus} * relief_block_count + block);
+      const Real relief = (1 - system.compute_load_factor(BusId{bus})) * (1.0 / (*end - end[-1]));
+      simd::store_lanes(simd::load_lanes<Real>(lanes) + gain * relief, lanes);
+    }
+  }
+
   /// Marks each lane whose voltage has diverged as failed.
   void remove_dead_lanes(const Batch& batch) const {
     for (std::size_t lane = 0; lane < simd::lane_count<Real>; ++lane) {
@@ -189,6 +204,7 @@ void simulate_batch(const Batch& batch, const wire::Hypothesis& source,
     if (sample < incident_response_length) {
       held.add_sample(lead_s, led_pu, batch, 2 * sample, gain);
     }
+    held.add_relief(sample, batch, gain);
     const int shed_column = response_row_count + 2 * (sample - shed_delay_count);
     if (shed) {
       held.add_sample(0, held.aligned_pu, batch, shed_column, -gain);
@@ -230,8 +246,8 @@ Eigen::MatrixXf compute_squared_distances(const Eigen::MatrixXf& traces) {
 }
 
 void remove_failed_trials(EventTrials& trials) {
-  const Eigen::VectorXf sums =
-      trials.traces * Eigen::VectorXf::Ones(trials.traces.cols()) + trials.surplus_shares;
+  const Eigen::VectorXf sums = trials.traces * Eigen::VectorXf::Ones(trials.traces.cols()) +
+                               trials.reliefs.rowwise().sum() + trials.surplus_shares;
   std::vector<Eigen::Index> rows;
   for (Eigen::Index row = 0; row < sums.size(); ++row) {
     if (trials.weights[row] > 0 && std::isfinite(sums[row])) {
@@ -255,6 +271,7 @@ void remove_failed_trials(EventTrials& trials) {
   for (Eigen::Index row = 0; row < sums.size(); ++row) {
     if (trials.weights[row] == 0) {
       trials.traces.row(row).setZero();
+      trials.reliefs.row(row).setZero();
       trials.surplus_shares[row] = trials.size_scores[row] = 0;
     }
   }
@@ -315,6 +332,7 @@ EventTrials EventSimulator::simulate_trials(LossSource source) const {
   Random(2).shuffle(lead_indexes);
   const Eigen::VectorXf zeros = Eigen::VectorXf::Zero(count);
   EventTrials results{Eigen::MatrixXf::Zero(count, std::ssize(grid.buses) * 2 * response_row_count),
+                      Eigen::MatrixXf::Zero(count, std::ssize(grid.buses) * relief_block_count),
                       zeros, zeros, zeros};
   std::vector<AcCase> cases;
   std::vector<Trial> trials;

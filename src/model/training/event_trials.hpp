@@ -30,6 +30,7 @@ struct EventTrials {
   }
 
   Eigen::MatrixXf traces;
+  Eigen::MatrixXf reliefs;  ///< `relief_block_count` columns for each bus.
   Eigen::VectorXf surplus_shares;
   Eigen::VectorXf size_scores;  ///< The size in standard deviations from the mean.
   Eigen::VectorXf weights;      ///< 1 for a trial that has a power flow and keeps synchronism.

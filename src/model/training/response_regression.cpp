@@ -90,11 +90,15 @@ Eigen::MatrixXf add_loss_to_shed(Eigen::MatrixXf values) {
 IncidentResponse fit_response(const EventTrials& trials, std::span<const TrialWeights> buses,
                               float mean_mw, RowPrecision precision) {
   const Eigen::Index trial_count = trials.weights.size();
-  // The columns are the rows of the loss, of the shed and of the surplus.
-  Eigen::MatrixXf values = Eigen::MatrixXf::Zero(trial_count, 2 * row_count + 1);
+  // The columns are the rows of the loss, of the shed, of the relief and of the surplus.
+  Eigen::MatrixXf values =
+      Eigen::MatrixXf::Zero(trial_count, 2 * row_count + relief_block_count + 1);
   for (const auto& [bus, weights] : buses) {
     values.leftCols(2 * row_count) +=
         weights.head(trial_count).asDiagonal() * trials.get_traces(bus);
+    values.middleCols<relief_block_count>(2 * row_count) +=
+        weights.head(trial_count).asDiagonal() *
+        trials.reliefs.middleCols<relief_block_count>(bus * relief_block_count);
   }
   values.rightCols<1>() = trials.surplus_shares;
   const float count = trials.weights.sum();
@@ -128,7 +132,10 @@ IncidentResponse fit_response(const EventTrials& trials, std::span<const TrialWe
                         std::span<const float, factor_count>(loadings.data(), factor_count),
                         residual_gain * (sums.col(row) - fitted.col(row)).norm(), precision);
   };
-  IncidentResponse response{.surplus = encode(2 * row_count)};
+  IncidentResponse response{.surplus = encode(2 * row_count + relief_block_count)};
+  for (int block = 0; block < relief_block_count; ++block) {
+    response.relief[block] = encode(2 * row_count + block);
+  }
   for (int row = 0; row < row_count; ++row) {
     response.loss[row] = encode(row);
     response.shed[row] = encode(row_count + row);

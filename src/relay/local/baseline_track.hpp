@@ -20,6 +20,9 @@ struct TrackSample {
   ChannelValues values;
   ChannelValues noise;
   ChannelValues roughness;  ///< The size of a recent jump, and so of an outlier.
+  // How far the feeder's load and the voltage are below their earlier values, as shares of those.
+  float relief_share = std::numeric_limits<float>::quiet_NaN();  ///< NaN if it is not measured.
+  float dip_share = 0;
   bool is_valid;
   bool is_rough = false;   ///< A step may begin here.
   bool is_rising = false;  ///< That step may be a shed.

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "relay/local/load_relief.hpp"
 #include "relay/local/track_beam.hpp"
 
 namespace zomara {
@@ -65,6 +66,13 @@ class LossFilter::Implementation {
       first_onset_index_ = next_index_;
       next_index_ -= ShedSchedule::max_fault_count;
     }
+    const auto find_earlier_value = [&](float TracePoint::*member) {
+      const double value =
+          trace.find_median(member, next_index_, first_onset_index_ - 1).value_or(0);
+      return value > 0 ? static_cast<float>(value) : std::nanf("");
+    };
+    earlier_load_mw_ = find_earlier_value(&TracePoint::load_mw);
+    earlier_voltage_pu_ = find_earlier_value(&TracePoint::voltage_pu);
     while (!trace.get_point(next_index_).is_valid()) {
       ++next_index_;
     }
@@ -76,7 +84,7 @@ class LossFilter::Implementation {
 
   void read_samples(const Trace& trace) {
     for (; next_index_ <= trace.get_newest_index() && !beam_.has_ended(); ++next_index_) {
-      const TrackSample sample(trace, next_index_, noise_);
+      const TrackSample sample = read_sample(trace, next_index_);
       record_baseline(sample);
       gap_count_ = sample.is_valid ? 0 : gap_count_ + 1;
       if (next_index_ >= jump_index_ && trace.get_point(next_index_).is_jump) {
@@ -113,6 +121,15 @@ class LossFilter::Implementation {
     OnsetMoments moments;
     double log_prior = 0;  ///< With the weight of its size.
   };
+
+  TrackSample read_sample(const Trace& trace, SampleIndex index) const {
+    TrackSample sample(trace, index, noise_);
+    if (is_load_measured(trace, index)) {
+      sample.relief_share = 1 - trace.get_point(index).load_mw / earlier_load_mw_;
+      sample.dip_share = 1 - trace.get_point(index).voltage_pu / earlier_voltage_pu_;
+    }
+    return sample;
+  }
 
   bool is_near_jump() const { return next_index_ - jump_index_ <= SampleIndex{2} * max_onset_lag; }
   bool is_onset_in_gap() const { return gap_count_ > max_onset_lag; }
@@ -160,7 +177,7 @@ class LossFilter::Implementation {
     baseline.score += is_onset_in_gap() ? gap_onset_score : 0;
     std::vector<TrackSample> samples;
     for (SampleIndex index = next_index_ - max_onset_lag; index <= next_index_; ++index) {
-      samples.emplace_back(trace, index, noise_);
+      samples.push_back(read_sample(trace, index));
     }
     const double baseline_gain = baseline.score - get_best_swing().score;
     std::vector<std::pair<double, const EventSource*>> ranking;
@@ -191,6 +208,8 @@ class LossFilter::Implementation {
   LossPrior prior_;
   std::vector<ScreenedSource> sources_;
   ChannelValues noise_;
+  float earlier_load_mw_ = 0;  ///< Before the first onset. NaN unless the feeder imports.
+  float earlier_voltage_pu_ = 0;
   SampleIndex next_index_;
   SampleIndex jump_index_;  ///< The newest.
   SampleIndex first_onset_index_;

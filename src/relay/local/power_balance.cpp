@@ -2,18 +2,10 @@
 
 #include <numeric>
 
+#include "relay/local/load_relief.hpp"
+
 namespace zomara {
 namespace {
-
-// The exponent with which load follows voltage, motors included, and its spread between grids.
-constexpr double typical_exponent = 0.9;
-constexpr double exponent_sigma = 0.5;
-
-/// Motors that slow down or accelerate move about this share of the load at any voltage.
-constexpr double motor_sigma_share = 0.015;
-
-/// The noise and wander of one feeder's load over a second.
-constexpr double wander_sigma_share = 0.008;
 
 /// Motors that accelerate after a fault add up to this share. A larger change is switching.
 constexpr double max_motor_share = 0.3;
@@ -74,15 +66,14 @@ double measure_relief_share(const RuleContext& context, SampleIndex onset, Sampl
                                      onset - context.schedule.jump_count);
   const Means after = compute_means(context, first, last);
   const double dip = 1 - after.voltage_pu / before.voltage_pu;
-  const double expected = std::isnan(dip) ? 0 : typical_exponent * dip;
-  const double error = 1 - after.load_mw / before.load_mw - expected;
-  const double variance = std::pow(exponent_sigma * dip, 2) + std::pow(motor_sigma_share, 2);
-  const double total_variance = variance + std::pow(wander_sigma_share, 2);
-  // A reading that never changes is no measurement.
-  const bool is_measured = context.bus.get_trace().get_point(first).load_mw !=
-                               context.bus.get_trace().get_point(last).load_mw &&
-                           std::abs(error) < max_motor_share;
-  return expected + (is_measured ? variance / total_variance * error : 0);
+  const TypicalRelief typical(std::isnan(dip) ? 0 : dip);
+  const double error = 1 - after.load_mw / before.load_mw - typical.mean;
+  if (!(is_load_measured(context.bus.get_trace(), last) && std::abs(error) < max_motor_share)) {
+    return typical.mean;
+  }
+  // The mean before the onset has wandered too.
+  return typical.mean +
+         error * typical.variance / (typical.variance + 2 * std::pow(load_wander_share, 2));
 }
 
 double compute_generation_share(const RuleContext& context, double imbalance_mw) {

@@ -1,6 +1,9 @@
 #include "relay/local/response_track.hpp"
 
+#include <utility>
+
 #include "model/signatures/cut_off_contract.hpp"
+#include "relay/local/load_relief.hpp"
 
 namespace zomara {
 namespace {
@@ -31,6 +34,18 @@ constexpr float min_timed_share = 0.1F;
 
 /// Main protection clears a fault in about five samples, so this share of faults lasts one more.
 constexpr double fault_survival = 0.8;
+
+// One feeder's relief differs from its bus's by this share, and with this probability it is
+// switched or unlike any simulated load.
+constexpr float feeder_error_share = 0.1F;
+constexpr float relief_outlier_probability = 0.05F;
+
+/// The blocks of relief count as independent, but share their residual, which is this much wider.
+constexpr float relief_residual_ratio = 1.5F;
+
+float compute_density(float error, float variance) {
+  return std::exp(-square(error) / (2 * variance)) / std::sqrt(variance);
+}
 
 using Factors = Eigen::Matrix<float, factor_count, 1>;
 
@@ -189,7 +204,55 @@ TrackPrediction ResponseTrack::predict_response(SampleIndex index, int channel) 
   return result;
 }
 
+void ResponseTrack::add_relief(const TrackSample& sample) {
+  const SampleIndex age = sample.index - onset_index_;
+  const auto* end = std::ranges::upper_bound(relief_block_ages, age);
+  if (end == relief_block_ages.begin() || end == relief_block_ages.end()) {
+    return;
+  }
+  relief_sum_ += sample.relief_share;
+  dip_sum_ += sample.dip_share;
+  if (age + 1 == *end) {
+    const auto count = static_cast<float>(*end - end[-1]);
+    filter_relief(source_->response->relief[end - relief_block_ages.begin() - 1],
+                  std::exchange(relief_sum_, 0) / count, std::exchange(dip_sum_, 0) / count, count);
+  }
+}
+
+/// Frequency and voltage alone confuse a small loss with a large one that the load's exponent
+/// hides. The score changes against the typical relief, which is all that a plain swing predicts.
+void ResponseTrack::filter_relief(const SignatureRow& row, float relief_share, float dip_share,
+                                  float count) {
+  if (std::isnan(relief_share) || has_fault()) {
+    return;
+  }
+  const auto size_mw = static_cast<float>(source_->size.mean_mw);
+  const float mean = size_mw * compute_mean(row, size_score_);
+  TrackState::Vector loadings = size_mw * get_shape_loadings(row);
+  loadings[0] = mean;
+  TrackState& state = baseline_.state;
+  const TrackState::Vector covariances = state.compute_covariances(loadings);
+  const float error = relief_share - mean - loadings.dot(state.get_mean());
+  const float noise_variance = square(load_noise_share) / count + square(load_wander_share);
+  const float variance =
+      noise_variance + square(feeder_error_share * mean) +
+      square(relief_residual_ratio * size_mw * source_->spread * row.residual.get_value()) +
+      std::max(0.0F, loadings.dot(covariances));
+  const TypicalRelief typical(dip_share);
+  const float typical_density =
+      compute_density(relief_share - static_cast<float>(typical.mean),
+                      noise_variance + static_cast<float>(typical.variance));
+  // Beyond about 6 standard deviations of the typical relief, no event gains by fitting it.
+  const float fit = (1 - relief_outlier_probability) * compute_density(error, variance) /
+                    std::max(typical_density, 1e-6F);
+  baseline_.score += std::log(fit + relief_outlier_probability);
+  state.add_measurement(covariances, error, fit / (fit + relief_outlier_probability) / variance);
+}
+
 void ResponseTrack::add_sample(const TrackSample& sample) {
+  if (step_count_ == 0) {
+    add_relief(sample);
+  }
   if (sample.is_valid) {
     baseline_.add_sample(sample,
                          {predict_response(sample.index, 0), predict_response(sample.index, 1)});

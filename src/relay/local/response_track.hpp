@@ -79,6 +79,8 @@ class ResponseTrack {
   float get_mean(const IncidentResponse::Rows& rows, SampleIndex age, int channel) const;
   float add_step_responses(SampleIndex index, int channel, TrackPrediction& result) const;
   TrackPrediction predict_response(SampleIndex index, int channel) const;
+  void add_relief(const TrackSample& sample);
+  void filter_relief(const SignatureRow& row, float relief_share, float dip_share, float count);
 
   BaselineTrack baseline_;
   const EventSource* source_;
@@ -86,6 +88,9 @@ class ResponseTrack {
   SampleIndex onset_index_;
   std::array<Step, max_step_count> steps_;
   int step_count_ = 0;
+  // The sums of the samples' shares over the present block of `relief_block_ages`.
+  float relief_sum_ = 0;
+  float dip_sum_ = 0;
   EventOutcome outcome_ = EventOutcome::none;
 };
 
