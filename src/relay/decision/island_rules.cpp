@@ -100,8 +100,8 @@ bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
   if (level_hz > options.maximum_hz - options.nominal_hz) {
     return true;
   }
-  // The concentrators see the same surplus, as after a drop of load, and have allowed for it.
-  if (summary.round().has_unit() && summary.deviation_hz() > schedule.surplus_hz) {
+  // Two signals have shown that trip, and a fault or a drop of load can leave any bus high.
+  if (summary.round().has_unit()) {
     return false;
   }
   // A line fault raises every bus, so this also needs one that is low.

@@ -87,6 +87,8 @@ TEST_F(SurplusRuleTest, FollowsAUnitTripAfterALoadDropThatEveryBusShows) {
   EXPECT_TRUE(shows_surplus(trace, summary, {}));
   summary.mutable_round()->set_unit(4);
   EXPECT_FALSE(shows_surplus(trace, summary, {}));
+  summary.set_deviation_hz(-0.1F);  // As in the swing after a fault.
+  EXPECT_FALSE(shows_surplus(trace, summary, {}));
 }
 
 TEST_F(SurplusRuleTest, FollowsACompletionInTheOvershootOfAShed) {

@@ -24,17 +24,10 @@ class Identification : public testing::Test, protected ModelledGrid {
   static constexpr GridTime start_time{1000s};
   static constexpr GridTime event_time = start_time + 2007ms;
 
-  /// Nine in ten substations find the onset within 400 ms, and a lower bound that is useful and
-  /// does not over-shed. Nothing is shed.
-  void expect_bounds(const PlantEvent& event, double loss_mw, std::uint64_t seed,
-                     bool is_added_load = false) const {
-    PlantSettings settings{.seed = seed, .output_mw = output_mw};
-    const auto header = std::make_shared<wire::TableHeader>(*make_header(event_time));
-    if (const auto* loss = std::get_if<GenerationLoss>(&event); loss != nullptr && !is_added_load) {
-      settings.source_mw.resize(grid.buses.size());
-      settings.source_mw[to_index(loss->bus)] = loss_mw;
-      header->set_load_mw(static_cast<float>(header->load_mw() + loss_mw));
-    }
+  /// One decision for each substation, 400 ms after `event`.
+  std::deque<LocalDecision> run_event(const PlantEvent& event, const PlantSettings& settings,
+                                      const std::shared_ptr<const wire::TableHeader>& header,
+                                      bool has_load) const {
     Plant plant(grid, settings, start_time);
     plant.schedule_event(event_time, event);
     std::deque<LocalDecision> decisions;
@@ -47,10 +40,25 @@ class Identification : public testing::Test, protected ModelledGrid {
       for (std::size_t index = 0; index < decisions.size(); ++index) {
         const Sample& sample = plant.get_samples()[to_index(grid.substations[index].feeders[0])];
         decisions[index].add_sample(to_sample_index(sample.time), sample.frequency_hz - 50,
-                                    sample.voltage_pu);
+                                    sample.voltage_pu, has_load ? sample.load_mw : 0);
         decisions[index].decide_step({});
       }
     }
+    return decisions;
+  }
+
+  /// Nine in ten substations find the onset within 400 ms, and a lower bound that is useful and
+  /// does not over-shed. Nothing is shed.
+  void expect_bounds(const PlantEvent& event, double loss_mw, std::uint64_t seed,
+                     bool is_added_load = false) const {
+    PlantSettings settings{.seed = seed, .output_mw = output_mw};
+    const auto header = std::make_shared<wire::TableHeader>(*make_header(event_time));
+    if (const auto* loss = std::get_if<GenerationLoss>(&event); loss != nullptr && !is_added_load) {
+      settings.source_mw.resize(grid.buses.size());
+      settings.source_mw[to_index(loss->bus)] = loss_mw;
+      header->set_load_mw(static_cast<float>(header->load_mw() + loss_mw));
+    }
+    const std::deque<LocalDecision> decisions = run_event(event, settings, header, true);
     const auto is_correct = [&](const LocalDecision& decision) {
       const LossBelief* belief = decision.get_belief();
       const double bound_mw = belief == nullptr ? 0 : belief->compute_quantile_mw(0.05);
@@ -72,6 +80,23 @@ TEST_F(Identification, BoundsEachLossOf40MwOrMoreUnderNoiseAndModelError) {
   for (const std::uint32_t bus : {3, 17, 31}) {
     expect_bounds(GenerationLoss{BusId{bus}, 80.0 - bus}, 80.0 - bus, bus);
   }
+}
+
+TEST_F(Identification, FeederLoadShowsWhatAHighExponentHides) {
+  const PlantSettings settings{.output_mw = output_mw, .load_voltage_exponent = 2.5};
+  const auto sum_errors_mw = [&](bool has_load) {
+    double sum_mw = 0;
+    for (const std::uint32_t unit : {2, 3, 4}) {
+      for (const LocalDecision& decision :
+           run_event(UnitTrip{UnitId{unit}}, settings, make_header(event_time), has_load)) {
+        const LossBelief* belief = decision.get_belief();
+        sum_mw +=
+            std::abs(output_mw[unit] - (belief != nullptr ? belief->compute_quantile_mw(0.5) : 0));
+      }
+    }
+    return sum_mw;
+  };
+  EXPECT_LT(sum_errors_mw(true), 0.75 * sum_errors_mw(false));
 }
 
 // It exceeds the unmetered generation, so distant buses prefer the trip of a smaller unit.
