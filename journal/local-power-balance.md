@@ -60,3 +60,18 @@ fleet's cut, against 107.
 - **The mean of the peak and the lasting deficit** for a share broke 36 trips, against 30.
 - **A share of 79% for 72%** beside a fleet changed nothing: 49 buses stayed closed, against 51.
 - If a line opens shortly before the last, the judged import can be 50 MW where the lasting imbalance is 79. No measurement of the island gives the former.
+
+## The feeder's load in the filter
+
+Nearly every plain loss that broke a promise had an exponent at one end of its range. As an upper bound, models that were trained with the true exponent
+mended 9 of 11 such losses. So each response gained four rows, the mean relief in four blocks of its first 19 samples, which a track filters until its first step.
+
+| Of about 250 plain losses, most of them small | Without | With |
+|---|---|---|
+| Broken with no network | 8 | 4 |
+| Buses that stay closed within 60% beside a fleet with no meters, of about 7,600 | 65 | 51 |
+
+Letting those rows choose the factors gained nothing, and nor did a third less noise. A whole third channel was not built: it would add half to the model and to the filter's time.
+Beside a fleet with meters only the first block precedes the shed, so little is gained there.
+
+The buses that still stay closed are beside other stations, where a loss of 42 to 50 MW and its shed are within the noise.
