@@ -10,6 +10,8 @@ A figure is the named case, before and after that one change. *Full* wiring has 
 |---|---|---|---|
 | The balance confirmed a false trip by any recent loss | The flows refute a claim at its second sample, unless a recent step at its bus may be a fault that cleared | `false-meter-trip-beside-silent-loss` 220%; `substations` 701000136 126% | 112%; 100% |
 | The balance confirmed one by a fault that had not been classified yet | It waits for the classification. The flows must also differ from a running unit's by 2.5 of their errors, which alone changed nothing | `short_circuits` 701001043: 23 MW with no loss | None |
+| A loss at the same sample confirmed one, because its flows kept those of the claim from being exact | With no fault, the nearer of the two cases decides | `substations` 701008078: 115% | 103% |
+| A meter that returned after an inferred trip took its unit from the candidates, so another unit replaced it | The meter confirms the trip. One that returns reversed is rejected, whatever it read before | `substations` 701008054 collapsed | 97% |
 | A second rejection of a meter replaced the first, so a second of reversed readings entered the balance | Rejections merge | `substations` 701000125 collapsed | 99% |
 | The model lags a ramp of 43 MW/s by more than the meter's tolerance | Only a jump against the model rejects a meter, and a trip's size includes the lag | `metered-trip-in-fast-start` 155% | 96% |
 

@@ -95,9 +95,17 @@ DeficitEstimator::ClaimResult DeficitEstimator::test_claimed_flow(
                    std::min(step == steps_.end() ? before.index : step->before_index, before.index))
                    .value_or(*residuals)
                    .get_drawn_mva(bus));
-  const bool is_refuted =
-      !are_flows_hidden(claim) && newest.index - claim.index >= schedule_.jump_count - 1 &&
-      std::abs(drawn_mva + fall_mva) < std::min(trip_misfit_mva, min_confirmed_share * fall_mw);
+  // The balance confirms any claim beside another loss, so with no fault the nearer case decides.
+  const SampleIndex age = newest.index - claim.index;
+  const bool is_plain =
+      age >= schedule_.jump_count && std::none_of(step, steps_.end(), [](const PowerStep& item) {
+        return item.follows_fault || item.kind == PowerStep::Kind::gap;
+      });
+  const double misfit_mva = std::abs(drawn_mva + fall_mva);
+  const bool is_refuted = !are_flows_hidden(claim) && age >= schedule_.jump_count - 1 &&
+                          misfit_mva < trip_misfit_mva &&
+                          (misfit_mva < min_confirmed_share * fall_mw ||
+                           (is_plain && misfit_mva < std::abs(drawn_mva)));
   return is_refuted ? ClaimResult::refuted : ClaimResult::open;
 }
 
@@ -143,6 +151,13 @@ void DeficitEstimator::check_claims() {
         units.set_trip(unit, recorder_.get_history().front().index);
         swing_model_->set_trip(unit, 0);
       }
+    }
+  }
+  // A meter that is heard again confirms an inferred trip, or refutes it.
+  for (TrippedUnit& trip : trips_) {
+    if (units.is_metered(sample, trip.unit) && sample.units[trip.unit].meter.is_online == false) {
+      trip.is_inferred = false;
+      trip.is_certain = true;
     }
   }
   for (const TrippedUnit& trip : std::vector(trips_.begin(), trips_.end())) {

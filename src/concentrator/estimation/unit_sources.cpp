@@ -16,6 +16,9 @@ constexpr double max_noise_share = 0.04;
 /// upset that.
 constexpr double max_swing_ratio = 1.2;
 
+/// A model lags a start from no load to full load in 2 s by less than this share of its rating.
+constexpr double max_lag_share = 0.25;
+
 /// The model's inertial power is wrong by about this share.
 constexpr float inertial_error_share = 0.2F;
 
@@ -118,9 +121,13 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
     return reject_meter(unit, newest.index - frozen_count + 1, history);
   }
   // Two samples must disagree, because the relays' readings can be a sample later. Only a jump
-  // counts, because the model lags a ramp.
+  // counts, because the model lags a ramp. That of a bus with no reading can miss a whole swing.
   const UnitValues& start = history.end()[-lookback_count - 1].units[unit];
-  const float start_mw = std::isnan(start.meter.mw) ? 0 : start.meter.mw - start.get_model_mw();
+  const double max_lag_mw = max_lag_share * grid.units[unit].rating_mva;
+  const double start_mw =
+      std::isnan(start.meter.mw)
+          ? 0
+          : std::clamp<double>(start.meter.mw - start.get_model_mw(), -max_lag_mw, max_lag_mw);
   const std::size_t bus = to_index(grid.units[unit].bus);
   const UnitValues& values = newest.units[unit];
   const double tolerance_mw =
@@ -132,10 +139,9 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
           [&](const BalanceSample& sample) {
             const UnitValues& item = sample.units[unit];
             return item.meter.is_online == true && is_online(unit, sample.index) &&
-                   !sample.is_missing[bus] &&
-                   std::min(std::abs(item.meter.mw - item.get_model_mw()),
-                            std::abs(item.meter.mw - item.get_model_mw() - start_mw)) >
-                       tolerance_mw +
+                   std::min<double>(std::abs(item.meter.mw - item.get_model_mw()),
+                                    std::abs(item.meter.mw - item.get_model_mw() - start_mw)) >
+                       tolerance_mw + (sample.is_missing[bus] ? grid.units[unit].rating_mva : 0) +
                            2 * std::abs((1 - sample.voltages_pu[static_cast<Eigen::Index>(bus)]) *
                                         item.get_model_mw());
           }) &&

@@ -11,6 +11,28 @@ TEST(MeterFault, ARealTripDoesNotConfirmAFalseOne) {
               HoldsPromises());
 }
 
+TEST(MeterFault, ASimultaneousLossDoesNotConfirmAFalseTrip) {
+  EXPECT_THAT(
+      run_events("{at_s = 2.207, type = 'generation_loss', substation = 'S11', mw = 168.198},"
+                 "{at_s = 2.207, type = 'crash', relays = 'substation:S10,S11,S12,S38', "
+                 "duration_s = 0.595},"
+                 "{at_s = 2.222, type = 'meter_fault', unit = 'G07', state = 'false_trip'}",
+                 true, "day"),
+      HoldsPromises());
+}
+
+TEST(MeterFault, MetersThatReturnKeepAnInferredTripEvenIfOneIsReversed) {
+  FleetRig rig(parse_scenario(R"(
+      duration_s = 13
+      dispatch = 'day'
+      event = [
+        {at_s = 1.887, type = 'crash', relays = 'substation:S01,S02,S03,S30', duration_s = 2.058},
+        {at_s = 2.975, type = 'unit_trip', unit = 'G01'},
+        {at_s = 2.996, type = 'meter_fault', unit = 'G02', state = 'gain', magnitude = -1}])",
+                              "case.toml"));
+  EXPECT_THAT(rig.run_scenario(), HoldsPromises());
+}
+
 TEST(MeterFault, AShortCircuitDoesNotConfirmAFalseTrip) {
   EXPECT_THAT(
       run_events("{at_s = 3.07, type = 'meter_fault', unit = 'G13', state = 'false_trip'},"
