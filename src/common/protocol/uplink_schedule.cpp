@@ -23,6 +23,17 @@ void add_busy_time(GridTime now, Duration busy_time, std::atomic<std::int64_t>& 
 
 }  // namespace
 
+Duration estimate_frame_interval(std::size_t feeder_count, double kbit_s) {
+  // Two datagrams with their first rows, a status and a meter's history, and a report of each
+  // relay.
+  const std::size_t fixed_size = 480 + 24 * feeder_count;
+  // Each further sample adds three reports and a meter's row to both.
+  constexpr double sample_kbit_s = 15;
+  const double free_kbit_s =
+      (max_link_share - log_share) * kbit_s - heartbeat_kbit_s - sample_kbit_s;
+  return get_transmission_time(fixed_size, kbit_s > 0 ? free_kbit_s : 0);
+}
+
 GridTime UplinkSchedule::get_frame_time(std::span<const SourceProgress> sources) const {
   SourceProgress first;
   for (const SourceProgress& source : sources) {

@@ -13,6 +13,10 @@ struct SourceProgress {
   GridTime report_time;
 };
 
+/// An upper estimate of the time between the frames of a substation with one meter, on a link of
+/// `kbit_s` that also carries log records. It is 0 for an unlimited link.
+Duration estimate_frame_interval(std::size_t feeder_count, double kbit_s);
+
 /// Decides when a substation sends. Its frames leave once its sources have reported a sample, and
 /// its link has carried the previous ones. So a slow link gets several samples in each frame, and
 /// has no queue.

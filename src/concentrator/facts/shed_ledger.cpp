@@ -3,14 +3,22 @@
 #include <numeric>
 
 #include "common/protocol/table_orders.hpp"
+#include "common/protocol/uplink_schedule.hpp"
 #include "concentrator/facts/breaker_mask.hpp"
 
 namespace zomara {
 namespace {
 
-/// A relay is heard at every sample, or at every second one while a concentrator is down. This
-/// allows for one lost report even then.
-constexpr Duration min_report_timeout = 4 * sample_period + sample_period / 2;
+/// A relay is heard at every sample, or at every second one while a concentrator is down, or in
+/// each frame of a slow link. The result allows for one lost report even then.
+Duration get_report_timeout(const Grid& grid, const SystemOptions& options) {
+  Duration interval = 2 * sample_period;
+  for (const Substation& substation : grid.substations) {
+    interval =
+        std::max(interval, estimate_frame_interval(substation.feeders.size(), options.link_kbit_s));
+  }
+  return 2 * interval + sample_period / 2 + get_sample_jitter(options);
+}
 
 /// Tables arm a relay for this long after a report, so to skip it earlier would break the order.
 constexpr Duration late_relay_timeout = 1s;
@@ -33,7 +41,7 @@ constexpr int reclosed_retention_count = count_samples(60s);
 ShedLedger::ShedLedger(const Grid& grid, const SystemOptions& options)
     : grid_(&grid),
       opening_time_(from_seconds(options.max_breaker_time_s)),
-      report_timeout_(min_report_timeout + get_sample_jitter(options)),
+      report_timeout_(get_report_timeout(grid, options)),
       connection_time_(from_seconds(options.network_delay_s) + 2 * ShedSchedule::summary_period),
       feeders_(grid.feeders.size()),
       substations_(grid.substations.size()) {
