@@ -221,12 +221,15 @@ ShedLedger::OrderRank ShedLedger::read_rank(const FeederRecord& record,
   return {order_id, is_armed ? position.rank() : 0};
 }
 
-/// Returns 0 if the order does not arm the feeder.
+/// Returns 0 if the order does not arm the feeder. A log record can overtake the reading of an
+/// opening, so a table may disarm a feeder that is opening for a round.
 std::uint32_t ShedLedger::find_rank(const FeederRecord& record, std::uint64_t order_id) const {
   if (record.order_rank.order_id != order_id) {
     record.order_rank = read_rank(record, order_id);
   }
-  return !record.opening_index && record.command_time + late_relay_timeout < record.disarmed_time
+  return !record.opening_index &&
+                 std::max(record.command_time, record.round_expiry) + late_relay_timeout <
+                     record.disarmed_time
              ? 0
              : record.order_rank.rank;
 }

@@ -19,6 +19,7 @@ class ShedLedgerTest : public testing::Test {
     row.set_load_mw(2);
     row.add_positions()->set_rank(1);
     ledger.add_rows(slice);
+    armed_slice = slice;
     reading.set_reporters(1);
     reading.set_operable_breakers(1);
     report_for(100ms);
@@ -46,6 +47,7 @@ class ShedLedgerTest : public testing::Test {
   Grid grid = load_grid();
   ShedLedger ledger{grid, {}};
   GridTime now{100s};
+  std::shared_ptr<const wire::TableSlice> armed_slice;
   wire::SubstationReading reading;
 };
 
@@ -58,6 +60,27 @@ TEST_F(ShedLedgerTest, AFeederInARoundIsOpeningUntilItIsReadOpen) {
   report_for(20ms);
   EXPECT_EQ(get_entry().state, FeederState::open);
   EXPECT_THAT(ledger.list_entries(now, order_id, to_sample_index(now) + 1), testing::IsEmpty());
+}
+
+TEST_F(ShedLedgerTest, AFeederInARoundCountsThoughATableDisarmsItBeforeItIsReadOpen) {
+  send_round();
+  now += 40ms;
+  auto slice = std::make_shared<wire::TableSlice>();
+  slice->mutable_header()->set_planned_ns(to_nanoseconds(now));
+  slice->mutable_header()->add_orders()->set_order_id(order_id);
+  wire::TableRow& row = *slice->add_rows();
+  row.set_feeder(to_index(grid.substations[0].feeders[0]));
+  row.add_positions()->set_rank(1);
+  ledger.add_rows(slice);
+  EXPECT_EQ(get_entry().state, FeederState::opening);
+}
+
+TEST_F(ShedLedgerTest, ASlowLinksFeederIsAvailableBetweenItsFrames) {
+  ShedLedger slow_ledger(grid, {.link_kbit_s = 64});
+  slow_ledger.add_rows(armed_slice);
+  slow_ledger.add_reading(now, reading);
+  EXPECT_EQ(slow_ledger.list_entries(now + 400ms, order_id, 0).at(0).state, FeederState::available);
+  EXPECT_EQ(slow_ledger.list_entries(now + 600ms, order_id, 0).at(0).state, FeederState::late);
 }
 
 TEST_F(ShedLedgerTest, AnUnheardFeederIsLateAndThenSilent) {

@@ -40,7 +40,7 @@ class DownlinkSchedulerTest : public testing::Test {
   }
 
   void transmit_outbox(const Outbox& outbox) {
-    links.transmit_messages(now, {.kbit_s = 256}, {Role::concentrator}, outbox, 1,
+    links.transmit_messages(now, {.kbit_s = link_kbit_s}, {Role::concentrator}, outbox, 1,
                             [&](const OutgoingMessage& outgoing, Duration delay) {
                               max_delay = std::max(max_delay, delay);
                               if (outgoing.destination.index == 0) {
@@ -60,6 +60,7 @@ class DownlinkSchedulerTest : public testing::Test {
   const Grid grid = load_grid();
   DownlinkScheduler scheduler{grid, 256};
   SubstationLinks links{grid, 1};
+  double link_kbit_s = 256;
   GridTime now{1000s};
   std::vector<Body> sent_bodies;
   Duration max_delay{};
@@ -115,6 +116,20 @@ TEST_F(DownlinkSchedulerTest, StandbySendsAModelOnlyIfTheRelayMakesNoProgress) {
   send_message(make_chunk());
   run_for(100ms);
   EXPECT_THAT(sent_bodies, ElementsAre(Body::kModelChunk));
+}
+
+using KnownIssueDownlink = DownlinkSchedulerTest;
+
+/// The order allows 140 ms, and breakers differ by 30 ms.
+TEST_F(KnownIssueDownlink, RoundWaitsTooLongBehindATableAt64KbitS) {
+  link_kbit_s = 64;
+  const auto slice = std::make_shared<wire::Message>();
+  slice->mutable_table_slice()->set_slice(std::string(900, 't'));
+  send_message(slice);
+  run_for(15ms);
+  max_delay = {};
+  send_message(make_summary(now));
+  EXPECT_GT(max_delay, 110ms);
 }
 
 TEST_F(DownlinkSchedulerTest, UnlimitedLinkPassesEverything) {
