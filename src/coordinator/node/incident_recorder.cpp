@@ -106,6 +106,13 @@ void IncidentRecorder::add_islands(GridTime now, const IslandMap& map) {
       std::ssize(map.islands) < current_->islands_size()) {
     return;
   }
+  // A black start divides the dead area, but is no part of the incident.
+  for (const stored::IncidentIsland& island : current_->islands()) {
+    const auto is_live = [&](std::uint32_t bus) { return !map.is_dead(BusId{bus}); };
+    if (island.is_dead() && std::ranges::any_of(island.buses(), is_live)) {
+      return;
+    }
+  }
   current_->clear_islands();
   for (const GridIsland& island : map.islands) {
     stored::IncidentIsland& entry = *current_->add_islands();

@@ -83,6 +83,15 @@ TEST_F(IslandsApi, DeadAreaPreviewSeparatesUnsheddableFeedersAndBadInputOpensNot
   EXPECT_EQ(read_json("/restore")["dead_area_opening"]["status"], "running");
 }
 
+TEST_F(IslandsApi, IncidentOfABlackoutOmitsTheBlackStart) {
+  simulate_incident();
+  report_islands(2s, 0);
+  report_islands(12s, 1);
+  const Json islands = read_json("/incidents/1")["incident"]["islands"];
+  ASSERT_EQ(islands.size(), 1);
+  EXPECT_EQ(islands[0]["is_dead"], true);
+}
+
 TEST_F(IslandsApi, IncidentOfASplitBlamesNoFeederOfAnotherIsland) {
   for (const Json table = read_json("/table?limit=400"); const Json& row : table["items"]) {
     if (const FeederId feeder =
