@@ -8,8 +8,9 @@
 namespace zomara {
 
 /// A square of `side_count` by `side_count` substations, each with two feeders of uneven load.
-/// Every fifth has a unit, and the first unit gives a tenth of the load.
-inline Grid make_lattice_grid(std::uint32_t side_count) {
+/// Every fifth has a unit, and the first unit gives a tenth of the load. Only every
+/// `feeder_stride`-th bus has feeders.
+inline Grid make_lattice_grid(std::uint32_t side_count, std::uint32_t feeder_stride = 1) {
   const Grid example = load_grid();
   Random random(side_count);
   Grid grid{.dispatches = {{.name = "peak"}}};
@@ -19,11 +20,15 @@ inline Grid make_lattice_grid(std::uint32_t side_count) {
     const std::string name = fmt::format("S{}", bus);
     grid.buses.push_back(
         {name, 5.0 * (bus % side_count), 5.0 * static_cast<int>(bus / side_count)});
-    grid.substations.push_back({name, BusId{bus}});
-    for (std::uint32_t breaker = 0; breaker < 2; ++breaker) {
+    const auto substation = to_id<SubstationId>(grid.substations.size());
+    const bool has_feeders = bus % feeder_stride == 0;
+    if (has_feeders) {
+      grid.substations.push_back({name, BusId{bus}});
+    }
+    for (std::uint32_t breaker = 0; has_feeders && breaker < 2; ++breaker) {
       const std::string feeder = fmt::format("F{}", grid.feeders.size());
       grid.substations.back().feeders.push_back(to_id<FeederId>(grid.feeders.size()));
-      grid.feeders.push_back({feeder, feeder, SubstationId{bus}, breaker, BusId{bus},
+      grid.feeders.push_back({feeder, feeder, substation, breaker, BusId{bus},
                               random.draw_uniform(0.5, 4), 100, "residential",
                               static_cast<double>(random.draw_index(4))});
       load_mw += grid.feeders.back().peak_mw;

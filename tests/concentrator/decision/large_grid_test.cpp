@@ -5,12 +5,14 @@ namespace zomara {
 namespace {
 
 /// By default the grid has 80 units, of which a table header lists 64.
-Verdict run_on_lattice(std::string_view events, std::uint32_t side_count = 20) {
-  return FleetRig(parse_scenario(fmt::format("seed = 706000001\nduration_s = 14\n"
-                                             "system = {{backup_trip = true}}\nevent = [{}]",
-                                             events),
-                                 "case.toml",
-                                 std::make_shared<Grid>(make_lattice_grid(side_count))))
+Verdict run_on_lattice(std::string_view events, std::uint32_t side_count = 20,
+                       std::uint32_t feeder_stride = 1) {
+  return FleetRig(
+             parse_scenario(fmt::format("seed = 706000001\nduration_s = 14\n"
+                                        "system = {{backup_trip = true}}\nevent = [{}]",
+                                        events),
+                            "case.toml",
+                            std::make_shared<Grid>(make_lattice_grid(side_count, feeder_stride))))
       .run_scenario();
 }
 
@@ -31,6 +33,13 @@ TEST(LargeGrid, RelievesATripBesideABlockOfSilentSubstations) {
                                          "{{at_s = 3.11, type = 'unit_trip', unit = 'G0'}}",
                                          fmt::join(names, ","))),
               HoldsPromises());
+}
+
+TEST(LargeGrid, LocatesALossWhereBusesWithNoRelayJoinTheGridIntoOneZone) {
+  const Verdict verdict = run_on_lattice(
+      "{at_s = 3.11, type = 'generation_loss', substation = 'S42', mw = 150}", 20, 2);
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 350);
 }
 
 TEST(KnownIssueLargeGrid, LossWithinTheNoiseOfTheBalanceIsNotShed) {
