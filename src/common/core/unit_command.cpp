@@ -30,6 +30,10 @@ void UnitCommandLatch::add_command(GridTime now, const UnitCommand& command, dou
   }
   const double present_mw = std::abs(get_offset_mw(now));
   const double mw = std::clamp(sign * command.offset_mw, 0.0, is_supported ? span_mw_ : present_mw);
+  // The hand-back reverses in smaller steps.
+  if (constexpr double min_step_share = 0.1; mw > (1 + min_step_share) * present_mw) {
+    hold_end_ = now + offset_hold_time;
+  }
   offset_mw_ = sign * mw;
   held_mw_ = sign * std::clamp(sign * command.held_mw, 0.0, mw);
   peak_mw_ = std::max(present_mw > 0 ? peak_mw_ : 0, std::abs(held_mw_));
@@ -49,7 +53,9 @@ double UnitCommandLatch::get_offset_mw(GridTime now) const {
   if (now <= expiry_) {
     return offset_mw_;
   }
-  const double faded_mw = peak_mw_ * to_seconds(now - expiry_) / to_seconds(offset_fade_time);
+  const double faded_mw = peak_mw_ *
+                          to_seconds(std::max(now - std::max(expiry_, hold_end_), Duration())) /
+                          to_seconds(offset_fade_time);
   return held_mw_ - std::clamp(held_mw_, -faded_mw, faded_mw);
 }
 

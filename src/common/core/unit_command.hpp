@@ -15,6 +15,9 @@ inline constexpr Duration unit_control_delay = sample_period;
 /// secondary control, so governors carry at most a quarter of the offset meanwhile.
 inline constexpr Duration offset_fade_time = 120s;
 
+/// A new offset does not fade for the length of an incident, even if its link fails.
+inline constexpr Duration offset_hold_time = 10s;
+
 /// See `wire::UnitCommand`.
 struct UnitCommand {
   UnitId unit{};
@@ -57,6 +60,7 @@ class UnitCommandLatch {
   double peak_mw_ =
       0;  ///< The largest magnitude held since the offset was 0. It sets the fade rate.
   GridTime expiry_;
+  GridTime hold_end_;  ///< The offset does not fade before this.
   GridTime trip_expiry_ = GridTime::min();
 };
 

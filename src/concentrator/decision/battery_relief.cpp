@@ -56,6 +56,9 @@ void BatteryRelief::add_frame(const GridFrame& frame, const DeficitEstimator& es
                                                     : std::abs(voltage_pu - 1)};
     const BalanceContext context = estimator.get_context();
     reading.is_online = context.units.is_online(unit, context.history.back().index);
+    for (const TrippedUnit& trip : estimator.get_trips()) {
+      reading.trip_mw = trip.unit == unit ? trip.output.mean_mw : reading.trip_mw;
+    }
     if (!context.units.is_metered(context.history.back(), unit) ||
         reading.meter.is_online != reading.is_online) {
       reading.meter.mw = NAN;

@@ -78,6 +78,19 @@ void BatteryTracker::verify_response(const BatteryReading& reading) {
   }
 }
 
+void BatteryTracker::follow_status(const BatteryReading& reading) {
+  is_online_ = reading.is_online;
+  if (is_online_ && offline_count_ > 0) {
+    // A unit that is online again within the incident did not trip.
+    earlier_trips_mw_ += offline_count_ > ShedSchedule::incident_count ? tripped_mw_ : 0;
+    tripped_mw_ = 0;
+    base_mw_ = NAN;
+  } else if (!is_online_ && reading.trip_mw && (offset_mw_ > 0 || tripped_mw_ > 0)) {
+    tripped_mw_ = std::max(0.0, *reading.trip_mw - base_mw_);
+  }
+  offline_count_ = is_online_ ? 0 : std::min(offline_count_, ShedSchedule::incident_count) + 1;
+}
+
 void BatteryTracker::add_reading(const BatteryReading& reading, bool is_commanding) {
   const MeterSample& meter = reading.meter;
   const bool is_complete = meter.is_online && !std::isnan(meter.mw);
@@ -90,10 +103,9 @@ void BatteryTracker::add_reading(const BatteryReading& reading, bool is_commandi
   } else if (!is_commanding) {
     reported_mw_ -= std::min(reported_mw_, peak_mw_ * sample_period / offset_fade_time);
   }
-  is_online_ = reading.is_online;
+  follow_status(reading);
   if (!is_online_) {
-    lost_in_trip_mw_ += share_ * std::exchange(offset_mw_, 0);
-    base_mw_ = NAN;
+    offset_mw_ = 0;
   } else if (!is_commanding && (failure_count_ == 0 || offset_mw_ > 0)) {
     offset_mw_ = reported_mw_;
   } else if (!is_heard()) {

@@ -13,7 +13,8 @@ struct BatteryReading {
   double deviation_hz = 0;
   /// How far the voltage of its bus is from normal. A sag scales the reading. It is 1 in a fault.
   double voltage_error_pu = 0;
-  bool is_online = false;  ///< By the estimator, which needs a second signal for a trip.
+  bool is_online = false;         ///< By the estimator, which needs a second signal for a trip.
+  std::optional<double> trip_mw;  ///< The loss that the estimator counts for its newest trip.
 };
 
 /// One battery's commanded offset, and how much of it the battery is seen to deliver.
@@ -31,9 +32,9 @@ class BatteryTracker {
   /// The part of the offset that should outlast a loss of the link: what the unit has reported.
   double get_held_mw() const { return std::min(reported_mw_, offset_mw_); }
 
-  /// The part of the offset that the battery delivers, or is about to. A trip leaves it unchanged,
-  /// because the estimator counts the trip as a loss.
-  double get_relief_mw() const { return lost_in_trip_mw_ + share_ * offset_mw_; }
+  /// The part of the offset that the battery delivers, or is about to. The part of a trip's loss
+  /// that was relief stays in it, because the deficit has grown by as much.
+  double get_relief_mw() const { return earlier_trips_mw_ + tripped_mw_ + share_ * offset_mw_; }
 
   /// How much more it can be relied on for.
   double get_headroom_mw() const;
@@ -52,6 +53,7 @@ class BatteryTracker {
   /// With `meter_history_length` samples in each reading, a longer gap is a failed link.
   static constexpr int max_unheard_count = 5;
 
+  void follow_status(const BatteryReading& reading);
   void advance_model(double deviation_hz);
   void verify_response(const BatteryReading& reading);
 
@@ -66,7 +68,9 @@ class BatteryTracker {
   double expected_mw_ = 0;  ///< The least of the offset that a working battery delivers by now.
   double ceiling_mw_ = 0;   ///< The most.
   double share_ = 1;
-  double lost_in_trip_mw_ = 0;
+  double tripped_mw_ = 0;  ///< The relief in its newest trip, while it is offline.
+  double earlier_trips_mw_ = 0;
+  int offline_count_ = 0;
   double base_mw_ = NAN;  ///< Its output without the offset and the droop.
   double energy_mwh_ = NAN;
   bool is_online_ = false;

@@ -151,8 +151,10 @@ void CutPlanner::adjust_batteries(const DeficitEstimator& estimator, double shed
   // The estimate's noise and the size of the last feeder move no battery.
   if (target_mw - shed_mw > min_shortfall_share / 3 * target_mw) {
     batteries.raise_relief(target_mw - shed_mw);
-  } else if (is_due && shed_mw > std::midpoint(target_mw, add_tolerance(target_mw))) {
-    batteries.lower_relief(shed_mw - target_mw, get_first_index());
+  } else if (const double high_mw = target_mw + final_bound_sigmas * incident_.net.sigma_mw;
+             is_due &&
+             shed_mw > std::max(high_mw, std::midpoint(target_mw, add_tolerance(target_mw)))) {
+    batteries.lower_relief(shed_mw - high_mw, get_first_index());
   }
 }
 

@@ -68,7 +68,7 @@ TEST_F(UnitDriverTest, WritesOffsetAndFallsBackToHeldPart) {
   EXPECT_TRUE(wait_until([&] { return complete_sample().energy_mwh == 8; }));
   driver->add_command({{}, false, 12, 4, now.load() + unit_command_lifetime});
   EXPECT_TRUE(wait_until([&] { return offset_count == 1200; }));
-  advance_clock(unit_command_lifetime + offset_fade_time / 2);
+  advance_clock(offset_hold_time + offset_fade_time / 2);
   EXPECT_TRUE(wait_until([&] { return offset_count == 200; }));
 }
 

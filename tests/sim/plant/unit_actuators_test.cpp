@@ -37,7 +37,7 @@ TEST_F(UnitCommandTest, BatteryKeepsOnlyTheHeldOffsetAndSpendsEnergy) {
   EXPECT_NEAR(get_sample(plant, battery).output_mw, 12, 1);
   EXPECT_NEAR(get_sample(plant, battery).energy_mwh, 12.5 - 12 * 0.83 / 3600, 3e-4);
   advance_until(plant, 3200ms);
-  EXPECT_NEAR(get_sample(plant, battery).offset_mw, 5.9, 0.01);
+  EXPECT_NEAR(get_sample(plant, battery).offset_mw, 6, 0.01);
 }
 
 TEST_F(UnitCommandTest, EmptyBatteryTrips) {
@@ -75,7 +75,7 @@ TEST(UnitCommandLatch, IgnoresExpiredCommandAndWrongDirection) {
   latch.add_command(now, {{}, false, -10, -10, now + 100ms}, 50.5);
   latch.add_command(now, {{}, false, -20, -20, now + 100ms}, 49.9);
   EXPECT_EQ(latch.get_offset_mw(now), -10);
-  EXPECT_NEAR(latch.get_offset_mw(now + 100ms + offset_fade_time / 2), -5, 1e-9);
+  EXPECT_NEAR(latch.get_offset_mw(now + offset_hold_time + offset_fade_time / 2), -5, 1e-9);
   EXPECT_EQ(latch.get_offset_mw(now + 2 * offset_fade_time), 0);
 }
 
