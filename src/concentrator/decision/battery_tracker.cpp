@@ -48,8 +48,9 @@ void BatteryTracker::advance_model(double deviation_hz) {
   const double turbine_s = max_lag_ratio * unit_->turbine_time_s;
   servo_mw_ = std::min(min_mw, std::lerp(servo_mw_, min_mw, get_step_share(servo_s)));
   expected_mw_ = std::min(min_mw, std::lerp(expected_mw_, servo_mw_, get_step_share(turbine_s)));
-  ceiling_mw_ = std::max(
-      {max_mw, reported_mw_, ceiling_mw_ * (1 - get_step_share(2 * (servo_s + turbine_s)))});
+  const double high_mw = std::max(max_mw, reported_mw_);
+  ceiling_mw_ =
+      std::max(high_mw, std::lerp(ceiling_mw_, high_mw, get_step_share(2 * (servo_s + turbine_s))));
   governor_.update_derivatives(std::isnan(base_mw_) ? 0 : base_mw_ + share_ * expected_mw_,
                                deviation_hz, 0);
   governor_.advance_time(to_seconds(sample_period));

@@ -151,9 +151,15 @@ void CutPlanner::adjust_batteries(const DeficitEstimator& estimator, double shed
   // The estimate's noise and the size of the last feeder move no battery.
   if (target_mw - shed_mw > min_shortfall_share / 3 * target_mw) {
     batteries.raise_relief(target_mw - shed_mw);
-  } else if (const double high_mw = target_mw + final_bound_sigmas * incident_.net.sigma_mw;
-             is_due &&
-             shed_mw > std::max(high_mw, std::midpoint(target_mw, add_tolerance(target_mw)))) {
+    return;
+  }
+  // Any amount up to the loss is right after a drop of load, so only a high frequency gives way to
+  // one.
+  const bool is_high = estimator.get_trace().get_sustained_deviation_hz() >
+                       options_.steady_maximum_hz - options_.nominal_hz;
+  target_mw += is_high ? 0 : std::max(0.0, incident_.released_mw - incident_.read_net.mean_mw);
+  if (const double high_mw = target_mw + final_bound_sigmas * incident_.net.sigma_mw;
+      is_due && shed_mw > std::max(high_mw, std::midpoint(target_mw, add_tolerance(target_mw)))) {
     batteries.lower_relief(shed_mw - high_mw, get_first_index());
   }
 }
