@@ -25,12 +25,18 @@ All on `examples/batteries`, with the profile `batteries`.
 | A cut-off relay waits 1 s for batteries that can cover half of the loss, and then measures the imbalance | 1 of 7 `cut_off` broken: the relays took the ramp for no shed and opened 28.7 MW | 0 of 39 in three later sweeps |
 | An open status is a trip only once the estimator confirms it | 4 of 13 `meter` broken from seed 707000100: the command was withdrawn and still counted | Those 4 pass |
 | The held part is what the unit has reported, and the model follows the nameplate's lags while the meter is silent | 1 of those 13: the withdrawn ramp read as a drop and a loss, and 16.9 MW opened | It passes with none. With the row above, 0 of 22 on fresh seeds |
-| The offset does not fade in the first 10 s, and relief falls only to the estimate plus a standard deviation (not measured apart) | 1 of 200 from seed 707010000: 88% of a 50 MW loss, with a battery's substation and three others silent | RESULT |
+| The offset does not fade in the first 10 s, and relief falls only to the estimate plus a standard deviation (not measured apart) | 1 of 200 from seed 707010000: 88% of a 50 MW loss, with a battery's substation and three others silent | 92% on that seed. 2 of 200 from seed 707030000, both below |
+| A tripped battery's relief counts as the loss that the estimator gives it, and not as its command | A false trip in mid-ramp was confirmed at a part of the command: 66% relieved | 98% |
+| The upper limit of a lowered battery decays to the new offset, and a drop of load lowers nothing inside the steady band (not measured apart) | A false drop of 3.7 MW lowered a battery, which then looked excessive: 13.4 MW opened beside it | None opens, and the seed two rows above has 100%. 0 of 150 broken from seed 707050000 |
 
 **Wrong guesses.** Holding only the *verified* part looked safer than holding the reported part. It made a silent meter drop a healthy battery in the middle of its ramp, which no model
 followed. The first judge also called it a fault when batteries backed off after a drop of load, though nothing else can.
 
-**Cost.** A battery is slower than a breaker. COST
+**Cost.** A battery is slower than a breaker. On 30 `relief` scenarios from seed 707040000, the median relief time rose from 105 to 261 ms, and the median nadir
+fell from 49.750 to 49.709 Hz. Neither run broke a promise.
+
+**Other profiles,** before the last three changes. Of 40 `events_faults` from seed 707002000, two failed. One was the judge's fault above, and the other also fails with the batteries
+disarmed. Of 40 `splits` from seed 707001000, six collapsed: four with no network, where no battery is commanded, and two that also collapse with the batteries disarmed.
 
 With two 90 MW batteries at night, 170 MW are covered with no feeder and a nadir of 49.43 Hz. If both ignore the command, feeders have relieved the loss after 302 ms, and the nadir is 49.19 Hz.
 
