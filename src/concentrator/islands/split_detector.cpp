@@ -242,12 +242,18 @@ std::optional<SplitFinding> SplitDetector::confirm_slip(const DeficitEstimator& 
   const Reading& reading = readings_.back();
   SampleIndex onset_index = 0;
   // Every line between the sides must be open, so the least slip from side 0 counts.
+  std::array<float, 2> end_hz{};  // By side, summed over the ends of those lines.
+  int line_count = 0;
   double lowest_mw = std::numeric_limits<double>::max();
   double highest_mw = -lowest_mw;
   for (const Line* line : lines) {
     const int direction = sides[to_index(line->to_bus)] - sides[to_index(line->from_bus)];
     if (direction != 0) {
       const double slip_mw = compute_slip_mw(*line, history.back(), count);
+      for (const BusId bus : {line->from_bus, line->to_bus}) {
+        end_hz.at(sides[to_index(bus)]) += reading.deviations_hz[to_index(bus)];
+      }
+      ++line_count;
       lowest_mw = std::min(lowest_mw, direction * slip_mw);
       highest_mw = std::max(highest_mw, direction * slip_mw);
       onset_index = slip_mw == 0 ? onset_index : std::max(onset_index, find_onset(*line));
@@ -263,9 +269,15 @@ std::optional<SplitFinding> SplitDetector::confirm_slip(const DeficitEstimator& 
   std::transform(history.end() - count - 1, history.end(), std::back_inserter(recent_exports),
                  [&](const BalanceSample& sample) { return balance.measure_exports(sample); });
   const std::array exports = recent_exports.back();
+  // A bus whose frequency is nearer to that of the other side is no witness of its own side's slip.
   std::array<int, 2> measured_counts{};
   for (std::size_t bus = 0; bus < sides.size(); ++bus) {
-    measured_counts.at(sides[bus]) += reading.is_measured[bus] ? 1 : 0;
+    const auto get_distance_hz = [&](std::size_t side) {
+      return std::abs(reading.deviations_hz[bus] -
+                      end_hz.at(side) / static_cast<float>(line_count));
+    };
+    const bool slips = get_distance_hz(sides[bus]) < get_distance_hz(1 - sides[bus]);
+    measured_counts.at(sides[bus]) += reading.is_measured[bus] && slips ? 1 : 0;
   }
   const std::size_t exact_side = exports[0].sigma_mw < exports[1].sigma_mw ? 0 : 1;
   std::array<bool, 2> is_isolated{};

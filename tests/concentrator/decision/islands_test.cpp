@@ -156,6 +156,15 @@ TEST_P(IslandLoop, InterruptedMeasurementIsNoDeadIsland) {
   EXPECT_EQ(island_count, 1);
 }
 
+TEST_P(IslandLoop, InterruptedUnitBusAndItsHealthyNeighborAreNoIsland) {
+  run_events("peak",
+             "{at_s = 2, type = 'supply_interruption', substation = 'S35', duration_s = 3, "
+             "decay_hz_per_s = 6.4},"
+             "{at_s = 7, type = 'generation_loss', substation = 'S06', mw = 75}",
+             17.5);
+  EXPECT_EQ(island_count, 1);
+}
+
 TEST_P(IslandLoop, DriftingSubstationOfAUnitIsNoIsland) {
   run_events("peak",
              "{at_s = 2, type = 'sensor_fault', relays = 'substation:S16', state = 'drifting', "
