@@ -136,7 +136,7 @@ With full wiring, the other losses of the five `relief` profiles took at most 15
 
 ## Limits of the method
 
-- A purely resistive fault that draws less than the unmetered generation, and over 27 MW, passes for its loss.
+- A purely resistive fault that draws less than the unmetered generation, and over 27 MW, passes for its loss if it is [near that generation](decision-errors.md#a-resistive-fault-and-a-lost-source).
 - Load that no relay measures lowers the apparent unmetered generation. A loss with no unit then waits for frequency.
 - A unit whose output falls while its breaker stays closed is shed only as frequency needs it.
 - Each sample refits up to 4.6 s of equations, and a changed explanation solves the power flow again for all of them. That is
@@ -147,7 +147,7 @@ With full wiring, the other losses of the five `relief` profiles took at most 15
   To end it once frequency passes the level at which relays act would gain about 0.2 s, and was not tried.
 - A round that steps over stuck breakers uses the whole tolerance, so one of them that then opens passes it: 19.2 MW for 16.
 - A ramp of many small losses, or a held loss that cut-off relays shed first, can end at 110 to 111%.
-- Reports that are over 0.6 s late enter no frame, so with every relay that late no round comes in time.
+- Reports that are over 1 s late enter no frame, so with every relay that late no round comes in time.
 - The decision with no meters has [its own entry](unmetered-decision.md), as have [islands](rounds-for-each-island.md).
 
 ## A series of small steps counts by its sum
