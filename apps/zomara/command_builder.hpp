@@ -5,6 +5,7 @@
 #include "command.hpp"
 #include "ops/cli/name_lists.hpp"
 #include "ops/cli/session.hpp"
+#include "ops/cli/text_table.hpp"
 
 namespace zomara::cli {
 
@@ -17,6 +18,8 @@ struct Arguments {
   std::vector<std::string> name_list_keys;  ///< The keys of `body` that list feeders or lines.
   std::size_t limit = 50;
   std::string name;
+  std::string start_time;
+  std::string end_time;
   std::string state;
   std::string breaker;
   std::string relay_mode;
@@ -46,6 +49,13 @@ class CommandBuilder {
     command.add_option("--timeout", options.timeout_s, "Seconds to keep trying the coordinators")
         ->check(CLI::Range(0.1, 3600.0))
         ->option_text("SECONDS [8]")
+        ->group(group);
+    command
+        .add_option_function<std::string>(
+            "--time-zone", [](const std::string& name) { get_display_zone() = TimeZone(name); },
+            "An IANA name, for the times that you read and type (default: $TZ, or else the "
+            "system's)")
+        ->type_name("ZONE")
         ->group(group);
     if (kind == CommandKind::write) {
       command.add_option("--operator", "Ignored: the audit trail records your account")
@@ -83,6 +93,17 @@ class CommandBuilder {
                            const std::string& help) {
     arguments->name_list_keys.push_back(key);
     return add_field<std::vector<std::string>>(name, key, help)->type_name("FEEDER");
+  }
+
+  /// `name` prints CSV in place of the usual output.
+  CLI::Option* add_csv(const std::string& name, const std::string& help) {
+    CLI::Option* option =
+        command.add_flag(name, arguments->is_csv, help)->excludes("--json", "--limit");
+    command
+        .add_flag("--bom", arguments->has_bom,
+                  "Start with a byte-order mark, so that Excel keeps accents")
+        ->needs(option);
+    return option;
   }
 
   void add_limit() {

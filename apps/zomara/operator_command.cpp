@@ -75,12 +75,7 @@ void install_breaker_log(CLI::App& app, int& exit_code, const std::string& name,
                          const std::string& description, Formatter format_text) {
   CommandBuilder builder(app, name, description);
   builder.add_limit();
-  builder.command.add_flag("--csv", builder.arguments->is_csv, "Print the whole log as CSV")
-      ->excludes("--json", "--limit");
-  builder.command
-      .add_flag("--bom", builder.arguments->has_bom,
-                "Start with a byte-order mark, so that Excel keeps accents")
-      ->needs("--csv");
+  builder.add_csv("--csv", "Print the whole log as CSV");
   builder.set_action(
       exit_code, [path = '/' + name, format_text](Session& session, const Arguments& arguments) {
         if (arguments.is_csv) {
@@ -180,18 +175,24 @@ void install_settings(CLI::App& app, int& exit_code) {
 }
 
 void install_shed(CLI::App& app, int& exit_code) {
-  CommandBuilder builder(app, "shed", "Shed load by hand, in rank order", CommandKind::write);
-  builder.add_field<double>("mw,--mw", "mw", "The MW to shed")->required();
+  CommandBuilder builder(app, "shed", "Shed load by hand, in rank order or by name",
+                         CommandKind::write);
+  builder.add_field<double>("mw,--mw", "mw", "The MW to shed; with names, the default is all");
+  builder.add_feeders("--feeders", "feeders", "Open only these feeders");
+  builder.add_feeders("--substations", "substations", "Open only the feeders of these substations")
+      ->type_name("SUBSTATION");
   builder.command.add_flag("--preview", builder.arguments->is_preview,
                            "Show the feeders, tariffs and customers, and change nothing");
   builder.add_limit();
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) -> bool {
+    if (arguments.body.empty()) {
+      throw InputError("a shed needs mw, --feeders or --substations");
+    }
     if (!arguments.is_preview) {
       return session.run_command("/shed", arguments.body);
     }
-    const Json preview = session.get_client().get_pages(
-        "/shed/preview?mw=" + encode_url_component(arguments.body.at("mw").dump()),
-        arguments.limit);
+    const Json preview =
+        session.get_client().get_pages("/shed/preview", arguments.limit, arguments.body);
     session.print_response(preview, format_shed_preview);
     return preview.at("is_acceptable");
   });
@@ -253,7 +254,9 @@ void install_open_dead(CLI::App& app, int& exit_code) {
 }
 
 void install_abort(CLI::App& app, int& exit_code) {
-  CommandBuilder(app, "abort", "End the running restore or manual shed", CommandKind::write)
+  CommandBuilder(app, "abort",
+                 "End the running restore or manual shed, and suspend a rotating outage",
+                 CommandKind::write)
       .set_action(exit_code,
                   [](Session& session, const Arguments&) { return session.run_command("/abort"); });
 }

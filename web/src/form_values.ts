@@ -44,6 +44,11 @@ export function splitNames(list: string) {
     .filter(Boolean);
 }
 
+/** Returns nothing for an empty field. The API refuses a list with only separators. */
+export function parseOptionalNames(list?: string) {
+  return list === undefined ? undefined : splitNames(list);
+}
+
 export function parseFeeders({ feeders = "" }: FormValues) {
   const names = splitNames(feeders);
   if (names.length === 0) throw new Error("Feeders must name at least one feeder.");

@@ -1,5 +1,6 @@
 import type { Schemas } from "./api/types";
 import { HOUR_S, MINUTE_S } from "./time";
+import { getZoneOffsetS } from "./time_zone";
 
 const MISSING_VALUE = "–";
 const MAX_LISTED_NAME_COUNT = 6;
@@ -16,10 +17,10 @@ export function formatCount(count: number, noun?: string) {
   return countFormat.format(count) + (noun ? ` ${noun}${count === 1 ? "" : "s"}` : "");
 }
 
-/** Formats a time on the sample clock as UTC. */
+/** Formats a time on the sample clock in the console's time zone. */
 export function formatTime(timeS: OptionalNumber, resolution: "s" | "ms" = "s") {
   if (timeS == null) return MISSING_VALUE;
-  return new Date(Math.round(timeS * 1000))
+  return new Date(Math.round((timeS + getZoneOffsetS(timeS)) * 1000))
     .toISOString()
     .replace("T", " ")
     .slice(0, resolution === "s" ? 19 : 23);

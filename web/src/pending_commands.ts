@@ -20,7 +20,7 @@ export function removePendingCommand(account: string, { requestId }: PendingComm
 }
 
 /** The commands at these paths have a further effect each time that they are accepted. */
-const CUMULATIVE_PATHS = ["/shed", "/restore", "/settings"];
+const CUMULATIVE_PATHS = ["/shed", "/restore", "/settings", "/rotating-outage"];
 
 /**
  * Returns the pending command that `command` repeats, if a second acceptance would act again.

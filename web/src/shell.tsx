@@ -8,6 +8,7 @@ import { LogPage } from "./pages/log";
 import { ManualShedPage } from "./pages/manual_shed";
 import { OverviewPage } from "./pages/overview";
 import { RestorePage } from "./pages/restore";
+import { RotatingOutageBanner, RotatingOutagePage } from "./pages/rotating_outage";
 import { SettingsPage } from "./pages/settings";
 import { ShadowPage } from "./pages/shadow";
 import { TablePage } from "./pages/table";
@@ -31,6 +32,7 @@ const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearch
   ["#islands", ["Islands", IslandsPage]],
   ["#shed", ["Manual shed", ManualShedPage]],
   ["#what-if", ["What if", WhatIfPage]],
+  ["#rotating-outage", ["Rotation", RotatingOutagePage]],
   ["#settings", ["Settings", SettingsPage]],
   ["#shadow", ["Shadow", ShadowPage]],
   ["#log", ["Log", LogPage]],
@@ -102,6 +104,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
         <ReloadBanner />
         <ShadowBanner />
         <IslandsBanner />
+        <RotatingOutageBanner />
         <Summary />
       </header>
       {route.page}

@@ -15,7 +15,11 @@ export async function openPage(options: BrowserContextOptions = {}) {
     executablePath,
     args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
   });
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ...options });
+  const page = await browser.newPage({
+    viewport: { width: 1440, height: 900 },
+    timezoneId: "UTC",
+    ...options,
+  });
   page.setDefaultTimeout(20_000);
   const errors: string[] = [];
   page.on("pageerror", (error) => errors.push(error.message));

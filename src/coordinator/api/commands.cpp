@@ -1,3 +1,7 @@
+#include <algorithm>
+
+#include <fmt/format.h>
+
 #include "common/core/error.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/request_body.hpp"
@@ -52,6 +56,33 @@ SettingsChange take_settings_change(RequestBody& body, const Grid& grid) {
           .is_armed = body.take_boolean("is_armed")};
 }
 
+ManualShedCommand take_manual_shed(RequestBody& body, const Grid& grid) {
+  ManualShedCommand command{.mw = take_mw(body).value_or(0),
+                            .feeders = take_selection(body),
+                            .substations = body.take_buses("substations", grid)};
+  if (command.mw == 0 && !command.has_selection()) {
+    throw InputError("the body needs the key mw, feeders or substations");
+  }
+  return command;
+}
+
+OutagePlanCommand take_outage_plan(RequestBody& body, const Grid& grid) {
+  body.require_key("mw");
+  const std::optional<GridTime> end_time = body.take_time("end_s");
+  const std::optional<Duration> duration = body.take_duration("duration_s");
+  if (end_time.has_value() == duration.has_value()) {
+    throw InputError("the body needs either end_s or duration_s");
+  }
+  using End = decltype(OutagePlanCommand::end);
+  return {.mw = *take_mw(body),
+          .start_time = body.take_time("start_s"),
+          .end = end_time ? End(*end_time) : End(*duration),
+          .slot_duration = *body.take_duration(body.require_key("slot_duration_s")),
+          .tariffs = body.take_tariffs("tariffs", grid),
+          .substations = body.take_buses("substations", grid),
+          .should_replace = body.take_boolean("should_replace").value_or(false)};
+}
+
 }  // namespace
 
 OperatorCommand parse_acknowledgement(const ApiRequest& request) {
@@ -97,9 +128,40 @@ OperatorCommand parse_dead_area(const ApiRequest& request) {
 
 OperatorCommand parse_manual_shed(const ApiRequest& request) {
   RequestBody body(request);
-  body.require_key("mw");
-  return finish_command(body,
-                        ManualShedCommand{*take_mw(body), body.take_feeders("previewed_feeders")});
+  ManualShedCommand command = take_manual_shed(body, request.grid);
+  command.previewed_feeders = body.take_feeders("previewed_feeders");
+  return finish_command(body, std::move(command));
+}
+
+ManualShedCommand parse_shed_preview(const ApiRequest& request) {
+  RequestBody body(request);
+  ManualShedCommand command = take_manual_shed(body, request.grid);
+  body.reject_unknown_keys();
+  return command;
+}
+
+OperatorCommand parse_outage_plan(const ApiRequest& request) {
+  RequestBody body(request);
+  return finish_command(body, take_outage_plan(body, request.grid));
+}
+
+OutagePlanCommand parse_outage_preview(const ApiRequest& request) {
+  RequestBody body(request);
+  OutagePlanCommand command = take_outage_plan(body, request.grid);
+  body.reject_unknown_keys();
+  return command;
+}
+
+OperatorCommand parse_outage_action(const ApiRequest& request) {
+  RequestBody body(request);
+  const std::string name = *body.take_text(body.require_key("action"), max_name_size);
+  const auto* const match = std::ranges::find(outage_action_names, name);
+  if (match == outage_action_names.end()) {
+    throw InputError("action must be one of {}, got \"{}\"", fmt::join(outage_action_names, ", "),
+                     name);
+  }
+  return finish_command(
+      body, OutageActionCommand{static_cast<OutageAction>(match - outage_action_names.begin())});
 }
 
 OperatorCommand parse_trim(const ApiRequest& request) {

@@ -155,6 +155,7 @@ HttpResponse get_status(const ApiRequest& request) {
        {"is_log_complete", summary.is_log_complete},
        {"is_restoring", switching.restore().status() == wire::PROGRAM_RUNNING},
        {"is_shedding", switching.manual_shed().status() == wire::PROGRAM_RUNNING},
+       {"rotating_outage_status", get_outage_status(switching.rotating_outage(), request.now.grid)},
        {"alarm_count", alarms.size()},
        {"cleared_alarm_count", cleared_alarm_count},
        {"unacknowledged_alarm_count",

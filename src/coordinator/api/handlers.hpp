@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "coordinator/api/route.hpp"
+#include "coordinator/switching/result.hpp"
 
 // The handlers behind `make_api_routes`. openapi.json describes each request and response.
 
@@ -46,15 +47,29 @@ std::optional<double> estimate_lost_load_mw(const CommittedState& state, const L
 std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record);
 
 // log_csv.cpp
+/// Returns `text` as the file `name`, with a byte-order mark if the parameter "bom" asks for one.
+HttpResponse make_csv_response(const ApiRequest& request, std::string text, std::string_view name);
+/// Returns the columns feeder, substation, tariff and customers.
+std::string format_feeder_cells(const Grid& grid, const Feeder& feeder);
 HttpResponse get_log_csv(const ApiRequest& request);
 HttpResponse get_closings_csv(const ApiRequest& request);
 
 // switching_handlers.cpp
+nlohmann::json encode_wait(const Grid& grid, const std::optional<ProgramWait>& wait);
+/// Throws status 503 if this coordinator hears too few relays for a preview.
+void require_reachable_fleet(const ApiRequest& request);
 HttpResponse get_restore(const ApiRequest& request);
 HttpResponse get_dead_area_preview(const ApiRequest& request);
 HttpResponse get_shed_preview(const ApiRequest& request);
 HttpResponse list_tags(const ApiRequest& request);
 HttpResponse list_field_checks(const ApiRequest& request);
+
+// rotating_outage_handlers.cpp
+HttpResponse get_rotating_outage(const ApiRequest& request);
+HttpResponse get_outage_preview(const ApiRequest& request);
+HttpResponse get_notices_csv(const ApiRequest& request);
+/// Returns "none", "scheduled", "running", "suspended", "completed", "stopped" or "cancelled".
+std::string_view get_outage_status(const wire::SwitchingProgram& program, GridTime now);
 
 // shadow_handlers.cpp
 HttpResponse get_shadow_mode(const ApiRequest& request);
@@ -82,6 +97,10 @@ OperatorCommand parse_tags(const ApiRequest& request);
 OperatorCommand parse_field_check(const ApiRequest& request);
 OperatorCommand parse_shadow_mode(const ApiRequest& request);
 OperatorCommand parse_line_marks(const ApiRequest& request);
+OperatorCommand parse_outage_plan(const ApiRequest& request);
+OperatorCommand parse_outage_action(const ApiRequest& request);
+OutagePlanCommand parse_outage_preview(const ApiRequest& request);
+ManualShedCommand parse_shed_preview(const ApiRequest& request);
 SettingsChange parse_preview(const ApiRequest& request);
 HttpResponse make_command_response(const CommandResult& result, const Coordinator& coordinator,
                                    Now now);

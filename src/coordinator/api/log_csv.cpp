@@ -30,12 +30,11 @@ std::string format_reason_cells(const std::optional<ReportedReason>& recorded_re
 
 /// Returns the columns feeder, substation, tariff, customers and operation_count.
 std::string format_key_cells(const Grid& grid, const wire::LogRecord& record) {
-  const Feeder& feeder = grid.feeders.at(record.feeder());
-  return fmt::format("{},{},{},{},{}", quote_spreadsheet_text(feeder.name),
-                     quote_spreadsheet_text(grid[feeder.substation].name),
-                     quote_spreadsheet_text(feeder.tariff), feeder.customer_count,
+  return fmt::format("{},{}", format_feeder_cells(grid, grid.feeders.at(record.feeder())),
                      record.operation_count());
 }
+
+}  // namespace
 
 HttpResponse make_csv_response(const ApiRequest& request, std::string text, std::string_view name) {
   // Without a byte-order mark, Excel decodes a CSV file with the system's code page.
@@ -47,7 +46,11 @@ HttpResponse make_csv_response(const ApiRequest& request, std::string text, std:
           .headers = {{"Content-Disposition", fmt::format(R"(attachment; filename="{}")", name)}}};
 }
 
-}  // namespace
+std::string format_feeder_cells(const Grid& grid, const Feeder& feeder) {
+  return fmt::format("{},{},{},{}", quote_spreadsheet_text(feeder.name),
+                     quote_spreadsheet_text(grid[feeder.substation].name),
+                     quote_spreadsheet_text(feeder.tariff), feeder.customer_count);
+}
 
 HttpResponse get_log_csv(const ApiRequest& request) {
   const Grid& grid = request.grid;

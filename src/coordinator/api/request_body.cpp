@@ -7,6 +7,7 @@
 
 #include "common/core/control_characters.hpp"
 #include "common/core/error.hpp"
+#include "coordinator/switching/result.hpp"
 
 namespace zomara::api {
 namespace {
@@ -160,6 +161,47 @@ std::vector<BusId> RequestBody::take_buses(const std::string& key, const Grid& g
     buses.push_back(BusId{index});
   }
   return buses;
+}
+
+std::set<std::string> RequestBody::take_names(const std::string& key) {
+  const std::optional<Json> values = take_value(key, "array");
+  if (values && (values->empty() ||
+                 !std::all_of(values->begin(), values->end(), std::mem_fn(&Json::is_string)))) {
+    throw InputError("{} must contain at least one name, and only names", key);
+  }
+  std::set<std::string> names;
+  for (const Json& value : values.value_or(Json::array())) {
+    names.insert(to_lower_case(value.get<std::string>()));
+  }
+  return names;
+}
+
+std::vector<std::string> RequestBody::take_tariffs(const std::string& key, const Grid& grid) {
+  const std::set<std::string> names = take_names(key);
+  std::set<std::string> known_tariffs;
+  for (const Feeder& feeder : grid.feeders) {
+    known_tariffs.insert(feeder.tariff);
+  }
+  std::vector<std::string> tariffs;
+  for (const std::string& name : names) {
+    const std::size_t previous_count = tariffs.size();
+    std::ranges::copy_if(
+        known_tariffs, std::back_inserter(tariffs),
+        [&](const std::string& tariff) { return equals_ignoring_case(tariff, name); });
+    if (tariffs.size() == previous_count) {
+      throw InputError("unknown tariff \"{}\"; feeders.csv has {}", name,
+                       join_items({known_tariffs.begin(), known_tariffs.end()}));
+    }
+  }
+  return tariffs;
+}
+
+std::optional<Duration> RequestBody::take_duration(const std::string& key) {
+  const std::optional<double> duration_s = take_number(key);
+  if (duration_s && (*duration_s <= 0 || *duration_s > max_time_s)) {
+    throw InputError("{} must be positive and at most {}, got {}", key, max_time_s, *duration_s);
+  }
+  return duration_s ? std::optional(from_seconds(*duration_s)) : std::nullopt;
 }
 
 std::vector<std::uint64_t> RequestBody::take_ids(const std::string& key, std::size_t max_count) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,10 @@ class RequestBody {
   std::optional<std::vector<std::uint32_t>> take_units(const std::string& key, const Grid& grid);
   /// Returns each bus once, in ascending order; none if `key` is absent.
   std::vector<BusId> take_buses(const std::string& key, const Grid& grid);
+  /// Returns each tariff once, as feeders.csv spells it; none if `key` is absent.
+  std::vector<std::string> take_tariffs(const std::string& key, const Grid& grid);
+  /// Parses a positive number of seconds.
+  std::optional<Duration> take_duration(const std::string& key);
   /// Returns 1 to `max_count` ids in ascending order; none if `key` is absent.
   std::vector<std::uint64_t> take_ids(const std::string& key, std::size_t max_count);
   /// Returns one body for each object of an array; none if `key` is absent.
@@ -47,6 +52,8 @@ class RequestBody {
   std::optional<std::vector<std::uint32_t>> take_indexes(const std::string& key,
                                                          const std::vector<Item>& items,
                                                          std::string_view file_name);
+  /// Returns the names of a non-empty array in lower case; none if `key` is absent.
+  std::set<std::string> take_names(const std::string& key);
   std::optional<Json> take_value(const std::string& key, std::string_view type_name);
 
   const FeederNames& feeder_names_;

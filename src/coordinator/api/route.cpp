@@ -38,6 +38,14 @@ Route make_read(const std::string& path, HttpResponse (*handler)(const ApiReques
   return {.path = "/api/v1" + path, .query_names = std::move(query_names), .handle_read = handler};
 }
 
+/// A read that takes a command's body.
+Route make_preview(const std::string& path, HttpResponse (*handler)(const ApiRequest&),
+                   std::vector<std::string> query_names = {}) {
+  Route route = make_read(path, handler, std::move(query_names));
+  route.method = "POST";
+  return route;
+}
+
 Route make_command(const std::string& path, OperatorCommand (*parser)(const ApiRequest&)) {
   return {.method = "POST",
           .path = "/api/v1" + path,
@@ -135,16 +143,20 @@ std::vector<Route> make_api_routes() {
       make_command("/alarms/{id}/acknowledgement", api::parse_acknowledgement),
       make_read("/settings", api::get_settings, {"offset", "limit"}),
       make_command("/settings", api::parse_settings),
-      {.method = "POST", .path = "/api/v1/settings/preview", .handle_read = api::get_preview},
+      make_preview("/settings/preview", api::get_preview),
       make_read("/restore", api::get_restore, {"island", "feeder_limit", "offset", "limit"}),
       make_command("/restore", api::parse_restore),
       make_command("/open-dead", api::parse_dead_area),
-      {.method = "POST",
-       .path = "/api/v1/open-dead/preview",
-       .query_names = {"feeder_limit"},
-       .handle_read = api::get_dead_area_preview},
+      make_preview("/open-dead/preview", api::get_dead_area_preview, {"feeder_limit"}),
       make_command("/shed", api::parse_manual_shed),
       make_read("/shed/preview", api::get_shed_preview, {"mw", "offset", "limit"}),
+      make_preview("/shed/preview", api::get_shed_preview, {"offset", "limit"}),
+      make_read("/rotating-outage", api::get_rotating_outage, {"feeder_limit", "offset", "limit"}),
+      make_command("/rotating-outage", api::parse_outage_plan),
+      make_preview("/rotating-outage/preview", api::get_outage_preview,
+                   {"feeder_limit", "offset", "limit"}),
+      make_command("/rotating-outage/actions", api::parse_outage_action),
+      make_read("/rotating-outage/notices.csv", api::get_notices_csv, {"time_zone", "bom"}),
       make_command("/abort", api::parse_abort),
       make_read("/tags", api::list_tags),
       make_command("/tags", api::parse_tags),

@@ -22,15 +22,6 @@ namespace {
 constexpr std::array<std::string_view, wire::ProgramStatus_ARRAYSIZE> program_status_names = {
     "none", "running", "completed", "stopped", "aborted", "running", "running"};
 
-Json encode_wait(const Grid& grid, const std::optional<ProgramWait>& wait) {
-  if (!wait) {
-    return {};
-  }
-  return {{"reason", wait->reason},
-          {"message", wait->message},
-          {"feeders", encode_feeders(grid, wait->feeders)}};
-}
-
 Json encode_program(const wire::SwitchingProgram& program, decltype(find_restore_wait)& find_wait,
                     const SwitchingContext& context, const wire::SwitchingState& state) {
   const Grid& grid = *context.grid;
@@ -108,6 +99,39 @@ Json encode_uncovered_units(const ApiRequest& request, double shed_mw) {
   return names;
 }
 
+bool includes_running_shed(const ManualShedCommand& command, const SwitchingContext& context,
+                           wire::SwitchingState state) {
+  const std::uint64_t previous_id = state.manual_shed().id();
+  if (!start_manual_shed(command, {}, context, state).is_accepted) {
+    return false;
+  }
+  const wire::ShedPlan& plan = state.manual_shed().shed_plan();
+  return state.manual_shed().id() == previous_id || plan.deferred_mw() > 0 ||
+         !plan.deferred_targets().empty();
+}
+
+ManualShedCommand read_previewed_shed(const ApiRequest& request) {
+  if (!request.body.empty()) {
+    return parse_shed_preview(request);
+  }
+  const double mw = request.find_decimal("mw").value_or(0);
+  if (mw == 0) {
+    throw InputError("mw must be given, and be positive");
+  }
+  return {mw};
+}
+
+}  // namespace
+
+Json encode_wait(const Grid& grid, const std::optional<ProgramWait>& wait) {
+  if (!wait) {
+    return {};
+  }
+  return {{"reason", wait->reason},
+          {"message", wait->message},
+          {"feeders", encode_feeders(grid, wait->feeders)}};
+}
+
 /// A cut-off coordinator loses its relays before its lease. A leader that keeps the lease for
 /// longer executes the shed, so its preview is right however few relays it hears.
 void require_reachable_fleet(const ApiRequest& request) {
@@ -120,39 +144,31 @@ void require_reachable_fleet(const ApiRequest& request) {
   }
 }
 
-bool includes_running_shed(double mw, const SwitchingContext& context, wire::SwitchingState state) {
-  return start_manual_shed({mw}, {}, context, state).is_accepted &&
-         state.manual_shed().requested_mw() + state.manual_shed().shed_plan().deferred_mw() > mw;
-}
-
-}  // namespace
-
 HttpResponse get_shed_preview(const ApiRequest& request) {
-  const double mw = request.find_decimal("mw").value_or(0);
-  if (mw == 0) {
-    throw InputError("mw must be given, and be positive");
-  }
+  const ManualShedCommand command = read_previewed_shed(request);
   request.get_synchronized_state();
   require_reachable_fleet(request);
   const SwitchingContext& context = request.get_summary().context;
   const SwitchingResult result =
-      preview_manual_shed({mw}, context, request.coordinator.get_switching_state());
+      preview_manual_shed(command, context, request.coordinator.get_switching_state());
+  const std::vector<FeederId> feeders =
+      result.is_accepted ? result.feeders : std::vector<FeederId>();
   LoadTotals shed;
-  for (const FeederId feeder : result.feeders) {
+  for (const FeederId feeder : feeders) {
     shed.add_feeder(context, feeder);
   }
-  Json page = encode_page(request, result.feeders.size(), [&](std::size_t index) {
-    return encode_feeder_load(context, result.feeders[index]);
+  Json page = encode_page(request, feeders.size(), [&](std::size_t index) {
+    return encode_feeder_load(context, feeders[index]);
   });
   page["is_acceptable"] = result.is_accepted;
   page["reason"] = encode_if(!result.is_accepted, result.reason);
   page["message"] = result.message;
   page["shed_mw"] = round_value(shed.load_mw);
   page["includes_running_shed"] =
-      includes_running_shed(mw, context, request.coordinator.get_switching_state());
+      includes_running_shed(command, context, request.coordinator.get_switching_state());
   page["connected_mw"] = round_value(sum_connected_load_mw(context.ranking, context));
   page["customer_count"] = shed.customer_count;
-  page["tariffs"] = encode_tariffs(context, result.feeders);
+  page["tariffs"] = encode_tariffs(context, feeders);
   page["uncovered_units"] = encode_uncovered_units(request, shed.load_mw);
   return make_json_response(page);
 }

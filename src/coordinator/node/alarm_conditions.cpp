@@ -8,6 +8,8 @@
 #include "coordinator/node/capacity.hpp"
 #include "coordinator/node/coverage.hpp"
 #include "coordinator/node/last_known_positions.hpp"
+#include "coordinator/switching/held_openings.hpp"
+#include "coordinator/switching/rotating_outage.hpp"
 #include "coordinator/tables/shadow_settings.hpp"
 
 namespace zomara {
@@ -233,11 +235,38 @@ std::string describe_suspected_unit(const Observations& node) {
              : "";
 }
 
+void add_rotating_outage_alarms(GridTime now, const Observations& node,
+                                std::vector<Alarm>& alarms) {
+  const wire::SwitchingProgram& program = node.switching.rotating_outage();
+  std::vector<FeederId> feeders;
+  for (const wire::HeldOpening& opening : program.outage_plan().held_openings()) {
+    const FeederId feeder{opening.target().feeder()};
+    if (node.fleet[feeder].breaker == BreakerState{opening.target().operation_count(), true}) {
+      feeders.push_back(feeder);
+    }
+  }
+  std::string message;
+  if (program.status() == wire::PROGRAM_SUSPENDED) {
+    message = fmt::format("The rotating outage is suspended ({}). Resume, end or cancel it.",
+                          program.stop_reason());
+  } else if (program.status() == wire::PROGRAM_STOPPED && !feeders.empty()) {
+    message = fmt::format("The rotating outage stopped ({}). Restore its feeders.",
+                          program.stop_reason());
+  } else if (is_outage_stalled(now, node.switching)) {
+    message = "The rotating outage is behind its schedule, or has too little load to open.";
+  }
+  if (!message.empty()) {
+    alarms.push_back({"rotating_outage_halted", warning, std::move(message), std::move(feeders)});
+  }
+}
+
 void add_shed_alarms(const Observations& node, std::vector<Alarm>& alarms) {
   Alarm alarm{load_shed_alarm_id, critical};
   const std::vector<LastKnownPosition> positions = list_last_known_positions(node);
   for (std::size_t index = 0; index < positions.size(); ++index) {
-    if (positions[index].is_open) {
+    if (positions[index].is_open &&
+        !is_outage_opening(to_id<FeederId>(index), node.fleet.get_feeders()[index].breaker,
+                           node.switching)) {
       const FeederId feeder = alarm.feeders.emplace_back(to_id<FeederId>(index));
       const BreakerState& breaker = node.fleet[feeder].breaker;
       const LogEntry* entry = breaker.is_open
@@ -436,6 +465,7 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   add_table_alarms(now.grid, node, alarms);
   add_grid_alarms(now.grid, node, alarms);
   add_shed_alarms(node, alarms);
+  add_rotating_outage_alarms(now.grid, node, alarms);
   if (node.fleet.is_current(now.grid)) {
     add_feeder_alarms(now.grid, node, alarms);
     add_fault_budget_alarm(

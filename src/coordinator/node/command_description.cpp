@@ -97,7 +97,29 @@ struct DescriptionVisitor {
   }
 
   Description operator()(const ManualShedCommand& command) const {
-    return {fmt::format("Shed {} MW", command.mw), {}, stored::COMMAND_MANUAL_SHED};
+    return {(command.mw > 0 ? fmt::format("Shed {} MW", command.mw) : "Shed") +
+                format_substations(command.substations),
+            command.feeders, stored::COMMAND_MANUAL_SHED};
+  }
+
+  Description operator()(const OutagePlanCommand& command) const {
+    const auto* duration = std::get_if<Duration>(&command.end);
+    return {
+        fmt::format("{} {} MW from {} {}, in slots of {} s{}{}",
+                    command.should_replace ? "Replace the rotating outage: rotate" : "Rotate",
+                    command.mw, command.start_time ? format_utc(*command.start_time) : "now",
+                    duration != nullptr ? fmt::format("for {} s", to_seconds(*duration))
+                                        : "to " + format_utc(std::get<GridTime>(command.end)),
+                    to_seconds(command.slot_duration), format_names(", among ", command.tariffs),
+                    format_substations(command.substations)),
+        {},
+        stored::COMMAND_ROTATING_OUTAGE};
+  }
+
+  Description operator()(const OutageActionCommand& command) const {
+    return {fmt::format("Rotating outage: {}", outage_action_names.at(to_index(command.action))),
+            {},
+            stored::COMMAND_ROTATING_OUTAGE};
   }
 
   Description operator()(const TagCommand& command) const {
@@ -141,6 +163,26 @@ struct DescriptionVisitor {
       }
     }
     return feeders;
+  }
+
+  std::string format_substations(const std::vector<BusId>& buses) const {
+    std::vector<std::string> names;
+    for (const BusId bus : buses) {
+      names.push_back(get_name(bus));
+    }
+    return format_names(" at ", names);
+  }
+
+  /// A list that would not fit into a description is replaced by its hash.
+  static std::string format_names(std::string_view prefix, const std::vector<std::string>& names) {
+    constexpr std::size_t max_list_size = 300;
+    const std::string text = fmt::format("{}", fmt::join(names, ", "));
+    if (text.size() > max_list_size) {
+      const std::string hash = hash_content(text);
+      return fmt::format("{}{} names with hash {:02x}", prefix, names.size(),
+                         fmt::join(std::vector<std::uint8_t>(hash.begin(), hash.end()), ""));
+    }
+    return names.empty() ? "" : std::string(prefix) + text;
   }
 
   static std::string format_note(const std::string& note) {

@@ -150,13 +150,15 @@ bool is_audit_full(const Observations& node, const OperatorCommand& command) {
     const auto* tag = std::get_if<TagCommand>(action);
     const bool is_urgent = (tag != nullptr && tag->is_tagged) ||
                            std::holds_alternative<ManualShedCommand>(*action) ||
-                           std::holds_alternative<DeadAreaCommand>(*action);
+                           std::holds_alternative<DeadAreaCommand>(*action) ||
+                           std::holds_alternative<OutageActionCommand>(*action);
     return size_bytes >= max_audit_size_bytes + (is_urgent ? max_audit_size_bytes / 2 : 0);
   }
   // An idle abort needs its entry too, which supersedes delayed commands.
   return size_bytes >= 2 * max_audit_size_bytes && !is_running(node.switching.restore()) &&
          !is_running(node.switching.dead_area_opening()) &&
-         !is_running(node.switching.manual_shed());
+         !is_running(node.switching.manual_shed()) &&
+         node.switching.rotating_outage().status() != wire::PROGRAM_RUNNING;
 }
 
 CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,

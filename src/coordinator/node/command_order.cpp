@@ -36,6 +36,8 @@ bool has_conflict(const stored::AuditEntry& earlier, const stored::AuditEntry& l
       return later.kind() == stored::COMMAND_RESTORE || later.kind() == stored::COMMAND_MANUAL_SHED;
     case stored::COMMAND_DEAD_AREA_OPENING:
       return later.kind() == stored::COMMAND_ABORT;
+    case stored::COMMAND_ROTATING_OUTAGE:
+      return later.kind() == stored::COMMAND_ABORT || later.kind() == earlier.kind();
     case stored::COMMAND_SETTINGS:
       return later.kind() == earlier.kind() && has_common_subject(earlier, later);
     case stored::COMMAND_TAG_REMOVAL_WITHOUT_ID:

@@ -5,6 +5,8 @@
 #include "common/protocol/log_limits.hpp"
 #include "common/protocol/routing.hpp"
 #include "coordinator/node/capacity.hpp"
+#include "coordinator/switching/held_openings.hpp"
+#include "coordinator/tables/ranking.hpp"
 
 namespace zomara {
 namespace {
@@ -41,6 +43,22 @@ stored::PinnedTable make_pinned_table(const TableArchive& tables, const stored::
     *pinned.add_orders() = *tables.find_order(order.order_id());
   }
   return pinned;
+}
+
+/// The switching state keeps an opening's order until the log has the cause of that opening.
+void add_accounting_fields(const Observations& node, wire::LogRecord& record) {
+  const FeederId feeder{record.feeder()};
+  record.set_is_rotating_outage(record.cause() == wire::CAUSE_OPERATOR &&
+                                is_ordered_only_by(node.switching.rotating_outage(), feeder,
+                                                   record.operation_count(),
+                                                   node.switching.orders()));
+  const stored::FeederSettings& overrides = get_overrides(node.get_state().settings, feeder);
+  if (overrides.has_continuity_price() &&
+      node.get_state().log.find_entry(feeder, record.operation_count()) == nullptr) {
+    record.set_continuity_price(overrides.continuity_price());
+  } else {
+    record.clear_continuity_price();
+  }
 }
 
 }  // namespace
@@ -107,8 +125,9 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
       acknowledge_record(pending);
       continue;
     }
-    *records.add_records() = pending.record;
+    wire::LogRecord& record = *records.add_records() = pending.record;
     if (!logs_closings()) {
+      add_accounting_fields(node_, record);
       versions_to_pin_.insert(
           get_version_to_pin(node_.get_state().tables, {pending.record, now.grid}));
     }

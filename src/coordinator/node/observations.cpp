@@ -96,6 +96,7 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
   for (const RankedFeeder& entry : state.tables.get_current_ranking(context.now)) {
     context.ranking.push_back(entry.feeder);
     SwitchingFeeder& feeder = context.feeders[to_index(entry.feeder)];
+    feeder.continuity_price = entry.continuity_price;
     feeder.is_blocked = feeder.is_shadowed = entry.shadow_state.has_value();
     feeder.is_blocked_at_relay =
         is_blocked_by_active_order(state.tables, entry.feeder, context.now);
@@ -419,6 +420,9 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
     context.kinetic_energy_mw_s += island.kinetic_energy_mw_s;
     context.governor_ramp_mw_per_s += island.governor_ramp_mw_per_s;
     context.generation_mw += island.generation_mw;
+  }
+  for (const double output_mw : units.get_state().output_mw) {
+    context.largest_output_mw = std::max(context.largest_output_mw, output_mw);
   }
   return context;
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -32,15 +34,46 @@ struct DeadAreaCommand {
   std::vector<BusId> buses;  ///< Ascending. If empty, every bus of an isolated dead island.
 };
 
-/// Ends every running program.
+/// Ends every running program, except a rotating outage, which it suspends once that has begun.
 struct AbortCommand {
   bool keeps_restore = false;  ///< The leader sets it if the restore was issued later.
 };
 
 struct ManualShedCommand {
-  double mw = 0;
+  double mw = 0;  ///< With `feeders` or `substations`, 0 means all of them.
   /// The feeders that the operator confirmed, in ascending order.
   std::optional<std::vector<FeederId>> previewed_feeders;
+  /// If either is set, only these open. Both are in ascending order.
+  std::vector<FeederId> feeders;
+  std::vector<BusId> substations;
+
+  bool has_selection() const { return !feeders.empty() || !substations.empty(); }
+};
+
+/// Plans a rotating outage.
+struct OutagePlanCommand {
+  double mw = 0;
+  std::optional<GridTime> start_time;    ///< The default is now.
+  std::variant<GridTime, Duration> end;  ///< A time, or a duration from the start.
+  Duration slot_duration{};
+  std::vector<std::string> tariffs;  ///< Empty means all.
+  std::vector<BusId> substations;    ///< Ascending. Empty means all.
+  bool should_replace = false;       ///< It takes over the running plan's open feeders.
+};
+
+enum class OutageAction : std::uint8_t {
+  suspend,
+  resume,
+  end,     ///< Closes its feeders now.
+  cancel,  ///< Leaves its feeders open, for a restore.
+};
+
+/// Indexed by `OutageAction`.
+inline constexpr std::array<std::string_view, 4> outage_action_names = {"suspend", "resume", "end",
+                                                                        "cancel"};
+
+struct OutageActionCommand {
+  OutageAction action{};
 };
 
 /// Adds a do-not-close tag to each of `feeders`, beside any that it has, or removes tags.
@@ -59,7 +92,8 @@ struct FieldCheckCommand {
   std::string note;
 };
 
-using SwitchingCommand = std::variant<RestoreCommand, AbortCommand, ManualShedCommand, TagCommand,
-                                      FieldCheckCommand, DeadAreaCommand>;
+using SwitchingCommand =
+    std::variant<RestoreCommand, AbortCommand, ManualShedCommand, TagCommand, FieldCheckCommand,
+                 DeadAreaCommand, OutagePlanCommand, OutageActionCommand>;
 
 }  // namespace zomara

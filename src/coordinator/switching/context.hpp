@@ -35,6 +35,7 @@ struct SwitchingFeeder {
   BreakerState breaker;      ///< The newest reading.
   GridTime read_time;
   double load_mw = 0;  ///< For an open feeder, the load before it opened.
+  double continuity_price = 0;
   /// Every opening up to `breaker.operation_count` is committed.
   bool is_logged = true;
   /// The cause in the committed record of opening `breaker.operation_count`.
@@ -63,6 +64,7 @@ struct SwitchingContext {
   double kinetic_energy_mw_s = 0;
   GridTime telemetry_time;  ///< When those three were measured.
   Duration max_telemetry_age{};
+  double largest_output_mw = 0;  ///< Of an online unit.
 
   double frequency_hz = 0;               ///< The newest mean frequency.
   double rocof_hz_per_s = 0;             ///< Over the last half second.

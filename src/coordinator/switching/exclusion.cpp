@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/held_openings.hpp"
 #include "coordinator/switching/interlocks.hpp"
 #include "coordinator/switching/result.hpp"
 
@@ -21,12 +22,13 @@ constexpr std::array<std::string_view, restore_exclusion_names.size()> exclusion
     "is in shadow mode",
     "may have been operated on site",
     "is no longer sheddable",
-    "has not had voltage for the whole hold time"};
+    "has not had voltage for the whole hold time",
+    "is off in a rotating outage"};
 
 }  // namespace
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
-                                const wire::SwitchingState& state) {
+                                const wire::SwitchingState& state, std::uint64_t program_id) {
   const SwitchingFeeder& feeder = context[id];
   if (find_tag(state, id) != nullptr) {
     return RestoreExclusion::tagged;
@@ -39,6 +41,9 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
   }
   if (feeder.is_shadowed) {
     return RestoreExclusion::shadowed;
+  }
+  if (program_id != state.rotating_outage().id() && is_held(id, feeder.breaker, state)) {
+    return RestoreExclusion::rotating_outage;
   }
   if (const GridTime dead_time = context.islands.get_dead_time((*context.grid)[id].bus);
       dead_time != GridTime() && context.now - dead_time < steady_hold_time) {
@@ -54,11 +59,12 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
 }
 
 bool may_close_feeder(FeederId id, bool is_named, const SwitchingContext& context,
-                      const wire::SwitchingState& state) {
+                      const wire::SwitchingState& state, std::uint64_t program_id) {
   const SwitchingFeeder& feeder = context[id];
   const bool may_be_shed =
       !feeder.is_unobserved && (feeder.cause != wire::CAUSE_UNKNOWN || feeder.is_presumed_shed);
-  return !is_closing_forbidden(find_exclusion(id, context, state)) && (may_be_shed || is_named);
+  return !is_closing_forbidden(find_exclusion(id, context, state, program_id)) &&
+         (may_be_shed || is_named);
 }
 
 std::string describe_exclusions(const std::vector<FeederId>& feeders,

@@ -49,7 +49,7 @@ bool is_permitted(const wire::BreakerOrder& order, const SwitchingContext& conte
          context.kinetic_energy_mw_s >= order.kinetic_energy_mw_s() &&
          context.last_unit_trip <= to_grid_time(order.started_ns()) &&
          !context.is_store_rolled_back &&
-         may_close_feeder(feeder, order.named_ns() != 0, context, state);
+         may_close_feeder(feeder, order.named_ns() != 0, context, state, order.program_id());
 }
 
 /// A program that has closed nothing passes to other breakers after one attempt, to find any that

@@ -1,6 +1,7 @@
 #include "coordinator/switching/manual_shed.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include <fmt/core.h>
@@ -9,23 +10,10 @@
 #include "coordinator/switching/executor.hpp"
 #include "coordinator/switching/order.hpp"
 #include "coordinator/switching/repeated_field.hpp"
+#include "coordinator/switching/shed_selection.hpp"
 
 namespace zomara {
 namespace {
-
-/// A step's largest share of the connected load.
-constexpr double max_step_share = 0.01;
-
-/// Long enough for `SwitchingContext::rocof_hz_per_s` to show the previous step in full.
-constexpr Duration step_interval = 700ms;
-
-/// Governors arrest a rise of frequency within about 4 s, over which its rate falls to zero. The
-/// rise is therefore at most the initial rate for half of that time.
-constexpr double rise_duration_s = 2;
-
-/// The share of the steady band's upper half that steps may use. The rest is for substations'
-/// swings and for changes of load.
-constexpr double usable_band_share = 0.75;
 
 /// During commissioning, a shed proves the trip circuit of the only armed feeder, whatever its
 /// load.
@@ -35,6 +23,14 @@ bool is_trip_test(const SwitchingContext& context) {
   };
   const auto first = std::ranges::find_if(context.ranking, is_armed);
   return first != context.ranking.end() && std::none_of(first + 1, context.ranking.end(), is_armed);
+}
+
+std::set<FeederId> list_named_feeders(const wire::SwitchingProgram& program) {
+  std::set<FeederId> feeders;
+  for (const wire::SwitchTarget& target : program.shed_plan().named_targets()) {
+    feeders.insert(FeederId{target.feeder()});
+  }
+  return feeders;
 }
 
 /// Returns the targets of the orders of `program` in `phase`.
@@ -50,7 +46,8 @@ std::vector<wire::SwitchTarget> list_targets(wire::OrderPhase phase,
   return targets;
 }
 
-double sum_load_mw(const std::vector<wire::SwitchTarget>& targets) {
+template <typename Targets>
+double sum_load_mw(const Targets& targets) {
   double total_mw = 0;
   for (const wire::SwitchTarget& target : targets) {
     total_mw += target.load_mw();
@@ -58,32 +55,46 @@ double sum_load_mw(const std::vector<wire::SwitchTarget>& targets) {
   return total_mw;
 }
 
+double sum_unnamed_load_mw(std::vector<wire::SwitchTarget> targets,
+                           const std::set<FeederId>& named) {
+  std::erase_if(targets,
+                [&](const auto& target) { return named.contains(FeederId{target.feeder()}); });
+  return sum_load_mw(targets);
+}
+
+/// Less than this is the rounding of sums of loads.
+constexpr double min_remaining_mw = 1e-6;
+
 /// What a manual shed has left to do.
 struct ShedProgress {
-  /// A breaker that has not been read since its order expired counts as open.
+  /// In rank order. A breaker that has not been read since its order expired counts as open.
   double remaining_mw = 0;
   bool has_unread_order = false;
   bool has_unreachable_feeder = false;  ///< That it could otherwise open.
-  std::vector<FeederId> candidates;     ///< The feeders that can be opened now, cheapest first.
-  std::vector<FeederId> feeders;        ///< The first candidates, which would complete it.
+  std::vector<FeederId>
+      candidates;  ///< The unnamed feeders that can be opened now, cheapest first.
+  std::vector<FeederId>
+      feeders;  ///< The named feeders and first candidates that would complete it.
 };
 
 ShedProgress get_progress(const wire::SwitchingProgram& program, const SwitchingContext& context,
                           const wire::SwitchingState& state) {
   const std::vector<wire::SwitchTarget> unread = list_targets(wire::ORDER_EXPIRED, program, state);
-  ShedProgress progress{
-      .remaining_mw = program.requested_mw() - program.switched_mw() - sum_load_mw(unread),
-      .has_unread_order = !unread.empty()};
+  const std::set<FeederId> named = list_named_feeders(program);
+  ShedProgress progress{.remaining_mw = program.requested_mw() - program.switched_mw() -
+                                        sum_load_mw(program.shed_plan().named_targets()) -
+                                        sum_unnamed_load_mw(unread, named),
+                        .has_unread_order = !unread.empty()};
   const bool is_test = is_trip_test(context);
   for (const FeederId id : context.ranking) {
     const SwitchingFeeder& feeder = context[id];
-    if (!(*context.grid)[id].is_sheddable || feeder.is_blocked || feeder.is_blocked_at_relay ||
-        feeder.breaker.is_open || (feeder.load_mw <= 0 && !is_test) || has_failed(program, id) ||
+    if (!is_shed_permitted(id, context) ||
+        (feeder.load_mw <= 0 && !is_test && !named.contains(id)) || has_failed(program, id) ||
         std::ranges::count(unread, to_index(id), &wire::SwitchTarget::feeder) > 0) {
       continue;
     }
     if (feeder.is_known && feeder.is_relay_reachable) {
-      progress.candidates.push_back(id);
+      (named.contains(id) ? progress.feeders : progress.candidates).push_back(id);
     } else {
       progress.has_unreachable_feeder = true;
     }
@@ -91,8 +102,8 @@ ShedProgress get_progress(const wire::SwitchingProgram& program, const Switching
   double remaining_mw = progress.remaining_mw;
   for (const FeederId feeder : progress.candidates) {
     // The relays' own rule: a feeder opens if the amount covers half of it. Any request opens one.
-    const bool is_first =
-        progress.feeders.empty() && program.switched_count() == 0 && unread.empty();
+    const bool is_first = progress.feeders.empty() && program.switched_count() == 0 &&
+                          unread.empty() && remaining_mw > min_remaining_mw;
     if (!is_first && context[feeder].load_mw / 2 > remaining_mw) {
       break;
     }
@@ -117,10 +128,43 @@ wire::SwitchingProgram select_program(const std::string& operator_name,
     plan.set_deferred_mw(
         std::max(0.0, get_progress(current, context, state).remaining_mw +
                           current.shed_plan().deferred_mw() -
-                          sum_load_mw(list_targets(wire::ORDER_WITHDRAWN, current, state))));
+                          sum_unnamed_load_mw(list_targets(wire::ORDER_WITHDRAWN, current, state),
+                                              list_named_feeders(current))));
+    *plan.mutable_deferred_targets() = current.shed_plan().deferred_targets();
+    plan.mutable_deferred_targets()->MergeFrom(current.shed_plan().named_targets());
     plan.set_deferring_restore_id(state.restore().id());
   }
   return program;
+}
+
+/// A feeder is named only once, so `requested_mw` includes its load only once.
+template <typename Targets>
+void add_named_targets(const Targets& targets, wire::SwitchingProgram& program) {
+  std::set<FeederId> named = list_named_feeders(program);
+  for (const wire::SwitchTarget& target : targets) {
+    if (named.insert(FeederId{target.feeder()}).second) {
+      *program.mutable_shed_plan()->add_named_targets() = target;
+      program.set_requested_mw(program.requested_mw() + target.load_mw());
+    }
+  }
+}
+
+void add_deferred_load(wire::SwitchingProgram& program) {
+  wire::ShedPlan& plan = *program.mutable_shed_plan();
+  program.set_requested_mw(program.requested_mw() + plan.deferred_mw());
+  plan.clear_deferred_mw();
+  add_named_targets(std::exchange(*plan.mutable_deferred_targets(), {}), program);
+}
+
+/// No other feeder replaces a named one, whoever has opened it.
+void remove_opened_targets(const SwitchingContext& context, wire::SwitchingProgram& program) {
+  erase_elements_if(
+      *program.mutable_shed_plan()->mutable_named_targets(), [&](const wire::SwitchTarget& target) {
+        const bool has_opened =
+            context.feeders[target.feeder()].breaker.operation_count > target.operation_count();
+        program.set_requested_mw(program.requested_mw() - (has_opened ? target.load_mw() : 0));
+        return has_opened;
+      });
 }
 
 void record_opening(const wire::SwitchTarget& target, const SwitchingContext& context,
@@ -128,6 +172,11 @@ void record_opening(const wire::SwitchTarget& target, const SwitchingContext& co
   const wire::OpeningCause cause = context.feeders[target.feeder()].cause;
   if (cause != wire::CAUSE_ADAPTIVE && cause != wire::CAUSE_FALLBACK) {
     count_operation(target, program);  // Otherwise its load belongs to the automatic cut.
+    if (std::ranges::count(program.shed_plan().named_targets(), target.feeder(),
+                           &wire::SwitchTarget::feeder) > 0) {
+      program.set_requested_mw(program.requested_mw() +
+                               target.load_mw());  // In place of its earlier load.
+    }
     erase_elements_if(*program.mutable_failed_feeders(),
                       [&](std::uint32_t feeder) { return feeder == target.feeder(); });
   }
@@ -142,12 +191,12 @@ void apply_restore_answers(const std::vector<RequestAnswer>& answers, wire::Swit
       apply_event(ProgramEvent::stop, program, state, "restore");
     } else if (answer.result.is_accepted && answer.program_id == plan.deferring_restore_id()) {
       plan.clear_deferred_mw();
+      plan.clear_deferred_targets();
     }
   }
   if (is_running(program) && std::ranges::count(state.requests(), plan.deferring_restore_id(),
                                                 &wire::RestoreRequest::program_id) == 0) {
-    program.set_requested_mw(program.requested_mw() + plan.deferred_mw());
-    plan.clear_deferred_mw();
+    add_deferred_load(program);
   }
   // The answer can wait indefinitely for an unreachable substation.
   if (!is_running(state.restore())) {
@@ -155,56 +204,48 @@ void apply_restore_answers(const std::vector<RequestAnswer>& answers, wire::Swit
   }
 }
 
-/// Returns the longest prefix of `feeders` that the swing equation keeps inside the steady band. A
-/// feeder too large for that opens alone, once frequency is near nominal.
-std::vector<FeederId> select_step(const std::vector<FeederId>& feeders,
-                                  const SwitchingContext& context) {
-  const SystemOptions& options = context.options;
-  const double band_hz = options.steady_maximum_hz - options.nominal_hz;
-  const double expected_deviation_hz = context.frequency_hz - options.nominal_hz +
-                                       std::max(context.rocof_hz_per_s, 0.0) * rise_duration_s;
-  const double mw_per_hz = 2 * context.kinetic_energy_mw_s / options.nominal_hz / rise_duration_s;
-  const double limit_mw =
-      std::min((usable_band_share * band_hz - expected_deviation_hz) * mw_per_hz,
-               max_step_share * sum_connected_load_mw(context.ranking, context));
-  const bool is_near_nominal = expected_deviation_hz <= (1 - usable_band_share) * band_hz;
-  double step_mw = 0;
-  std::vector<FeederId> step;
-  for (const FeederId feeder : feeders) {
-    step_mw += context[feeder].load_mw;
-    if (step_mw > limit_mw && !(step.empty() && is_near_nominal)) {
-      break;
-    }
-    step.push_back(feeder);
+SwitchingResult add_ranked_load(double mw, const SwitchingContext& context,
+                                const wire::SwitchingState& state,
+                                wire::SwitchingProgram& program) {
+  const ShedProgress progress = get_progress(program, context, state);
+  const double available_mw = sum_connected_load_mw(progress.candidates, context) -
+                              progress.remaining_mw - program.shed_plan().deferred_mw();
+  if (mw > available_mw && (progress.candidates.empty() || !is_trip_test(context))) {
+    return refuse_amount(mw, available_mw);
   }
-  return step;
+  program.set_requested_mw(program.requested_mw() + mw);
+  return make_acceptance(fmt::format("Shedding {:g} MW in rank order.", mw));
+}
+
+SwitchingResult add_named_load(const ManualShedCommand& command, const SwitchingContext& context,
+                               wire::SwitchingProgram& program) {
+  SwitchingResult result = select_named_feeders(command, list_named_feeders(program), context);
+  if (result.is_accepted) {
+    std::vector<wire::SwitchTarget> targets;
+    for (const FeederId feeder : result.feeders) {
+      targets.push_back(make_target(feeder, context));
+    }
+    add_named_targets(targets, program);
+    erase_elements_if(*program.mutable_failed_feeders(), [&](std::uint32_t feeder) {
+      return std::ranges::count(result.feeders, FeederId{feeder}) > 0;
+    });
+    result.feeders.clear();
+  }
+  return result;
 }
 
 }  // namespace
-
-double sum_connected_load_mw(const std::vector<FeederId>& feeders,
-                             const SwitchingContext& context) {
-  double total_mw = 0;
-  for (const FeederId feeder : feeders) {
-    total_mw += context[feeder].breaker.is_open ? 0 : context[feeder].load_mw;
-  }
-  return total_mw;
-}
 
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
                                   wire::SwitchingState& state) {
   wire::SwitchingProgram program = select_program(operator_name, context, state);
-  const ShedProgress progress = get_progress(program, context, state);
-  const double available_mw = sum_connected_load_mw(progress.candidates, context) -
-                              progress.remaining_mw - program.shed_plan().deferred_mw();
-  if (command.mw > available_mw && (progress.candidates.empty() || !is_trip_test(context))) {
-    return make_refusal(
-        "insufficient_load",
-        fmt::format("The amount of {:g} MW exceeds the {:.1f} MW that can be shed now.", command.mw,
-                    available_mw));
+  SwitchingResult result = command.has_selection()
+                               ? add_named_load(command, context, program)
+                               : add_ranked_load(command.mw, context, state, program);
+  if (!result.is_accepted) {
+    return result;
   }
-  program.set_requested_mw(program.requested_mw() + command.mw);
   state.set_last_request_id(state.last_request_id() + 1);
   program.mutable_shed_plan()->set_last_request_id(state.last_request_id());
   extend_deadline(context.now, program);
@@ -213,7 +254,7 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
       program, state);
   *state.mutable_manual_shed() = std::move(program);
   end_restore(ProgramEvent::stop, "manual_shed", context, state);
-  return make_acceptance(fmt::format("Shedding {:g} MW in rank order.", command.mw));
+  return result;
 }
 
 SwitchingResult preview_manual_shed(const ManualShedCommand& command,
@@ -221,7 +262,7 @@ SwitchingResult preview_manual_shed(const ManualShedCommand& command,
   SwitchingResult result = start_manual_shed(command, {}, context, state);
   if (result.is_accepted) {
     wire::SwitchingProgram& program = *state.mutable_manual_shed();
-    program.set_requested_mw(program.requested_mw() + program.shed_plan().deferred_mw());
+    add_deferred_load(program);
     result.feeders = get_progress(program, context, state).feeders;
   }
   return result;
@@ -260,6 +301,7 @@ void advance_manual_shed(const std::vector<wire::BreakerOrder>& obeyed_orders,
   }
   if (is_running(state.manual_shed())) {
     apply_restore_answers(answers, state);
+    remove_opened_targets(context, *state.mutable_manual_shed());
   }
   if (has_timed_out(state.manual_shed(), context.now)) {
     apply_event(ProgramEvent::stop, *state.mutable_manual_shed(), state, "timeout");
@@ -275,29 +317,19 @@ std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context
   const ShedProgress progress = get_progress(program, context, state);
   const std::vector<FeederId>& feeders = progress.feeders;
   if (program.status() == wire::PROGRAM_SUSPENDED ||
-      (feeders.empty() && program.shed_plan().deferred_mw() > 0)) {
+      (feeders.empty() && (program.shed_plan().deferred_mw() > 0 ||
+                           !program.shed_plan().deferred_targets().empty()))) {
     return ProgramWait{"restore", "Waiting for the outcome of a restore."};
-  }
-  if (!context.steady_since) {
-    return ProgramWait{"no_frequency", "Waiting for a frequency measurement."};
   }
   if (feeders.empty() && progress.has_unread_order) {
     return ProgramWait{"breaker_readings", "Waiting for a reading of each ordered breaker."};
   }
-  if (progress.remaining_mw > 0 && progress.candidates.empty() && progress.has_unreachable_feeder) {
+  if (feeders.empty() && progress.remaining_mw > min_remaining_mw && progress.candidates.empty() &&
+      progress.has_unreachable_feeder) {
     return ProgramWait{"feeders_unavailable",
                        "Waiting for the remaining feeders' relays to return."};
   }
-  if (!feeders.empty() && select_step(feeders, context).empty()) {
-    return ProgramWait{"frequency",
-                       fmt::format("Waiting for generation to follow: the next step could raise "
-                                   "frequency from {:.3f} to over {:g} Hz.",
-                                   context.frequency_hz, context.options.steady_maximum_hz)};
-  }
-  if (!feeders.empty() && context.now < to_grid_time(state.last_step_ns()) + step_interval) {
-    return ProgramWait{"step_interval", "Waiting to measure the effect of the last step."};
-  }
-  return std::nullopt;
+  return feeders.empty() ? std::nullopt : find_opening_wait(feeders, context, state);
 }
 
 void plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state) {
@@ -307,12 +339,15 @@ void plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState
   }
   wire::SwitchingProgram& program = *state.mutable_manual_shed();
   const ShedProgress progress = get_progress(program, context, state);
-  if (progress.candidates.empty() && program.requested_mw() > program.switched_mw()) {
+  if (!progress.feeders.empty()) {
+    start_opening_step(program.id(), select_opening_step(progress.feeders, context), context,
+                       state);
+  } else if (progress.candidates.empty() && progress.remaining_mw > min_remaining_mw) {
     apply_event(ProgramEvent::stop, program, state, "insufficient_load");
-  } else if (progress.feeders.empty()) {
-    apply_event(ProgramEvent::complete, program, state);
+  } else if (!program.shed_plan().named_targets().empty()) {
+    apply_event(ProgramEvent::stop, program, state, "feeders_unavailable");
   } else {
-    start_opening_step(program.id(), select_step(progress.feeders, context), context, state);
+    apply_event(ProgramEvent::complete, program, state);
   }
 }
 

@@ -3,13 +3,12 @@
 #include <string>
 
 #include "coordinator/switching/command.hpp"
+#include "coordinator/switching/opening_steps.hpp"
 #include "coordinator/switching/restore_request.hpp"
 
 namespace zomara {
 
-double sum_connected_load_mw(const std::vector<FeederId>& feeders, const SwitchingContext& context);
-
-/// Starts a manual shed, or adds `command.mw` to the running one. It stops a running restore.
+/// Starts a manual shed, or adds `command` to the running one. It stops a running restore.
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
                                   wire::SwitchingState& state);

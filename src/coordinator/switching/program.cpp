@@ -37,6 +37,9 @@ wire::SwitchingProgram make_program(const std::string& operator_name, GridTime n
 }
 
 wire::SwitchingProgram* find_program(wire::SwitchingState& state, std::uint64_t id) {
+  if (state.has_rotating_outage() && state.rotating_outage().id() == id) {
+    return state.mutable_rotating_outage();
+  }
   if (state.has_restore() && state.restore().id() == id) {
     return state.mutable_restore();
   }

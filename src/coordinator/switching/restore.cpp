@@ -225,7 +225,8 @@ SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin
 
 void advance_restore(const std::vector<wire::BreakerOrder>& obeyed_orders,
                      const SwitchingContext& context, wire::SwitchingState& state) {
-  if (!state.has_restore()) {
+  // The closings of a rotating outage count against the headroom too.
+  if (!state.has_restore() && !state.has_rotating_outage()) {
     return;
   }
   record_closings(obeyed_orders, context, state);

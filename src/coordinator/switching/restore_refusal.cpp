@@ -31,7 +31,7 @@ std::optional<SwitchingResult> find_exclusion_refusal(const std::vector<FeederId
   for (const RestoreExclusion exclusion :
        {RestoreExclusion::tagged, RestoreExclusion::opened_externally,
         RestoreExclusion::unsheddable, RestoreExclusion::shadowed, RestoreExclusion::no_supply,
-        RestoreExclusion::relay_unreachable}) {
+        RestoreExclusion::rotating_outage, RestoreExclusion::relay_unreachable}) {
     std::vector<FeederId> excluded;
     std::copy_if(feeders.begin(), feeders.end(), std::back_inserter(excluded), [&](FeederId id) {
       const bool may_be_open = context[id].breaker.is_open || !context[id].is_known;

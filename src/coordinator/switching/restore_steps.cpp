@@ -72,29 +72,14 @@ std::vector<FeederId> order_candidates(OutstandingFeeders feeders,
   return std::move(feeders.available);
 }
 
-/// Returns the longest prefix of `candidates` within the step size, the headroom and the requested
-/// MW. A feeder larger than the step size closes alone.
 std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
                                   const wire::SwitchingProgram& program,
                                   const SwitchingContext& context,
                                   const wire::SwitchingState& state) {
-  double remaining_mw = program.has_requested_mw() ? program.requested_mw() - program.switched_mw()
-                                                   : std::numeric_limits<double>::infinity();
-  // In a small island, a step is no larger than the reserve that its governors hold.
-  const double limit_mw = std::min(
-      {max_restore_step_mw, get_headroom_mw(context, state), get_spinning_reserve_mw(context)});
-  double step_mw = 0;
-  std::vector<FeederId> step;
-  for (const FeederId feeder : candidates) {
-    const double load_mw = context[feeder].load_mw;
-    step_mw += get_pickup_mw(std::abs(load_mw));
-    remaining_mw -= load_mw;
-    if (remaining_mw < 0 || (!step.empty() && step_mw > limit_mw)) {
-      break;
-    }
-    step.push_back(feeder);
-  }
-  return step;
+  const double remaining_mw = program.has_requested_mw()
+                                  ? program.requested_mw() - program.switched_mw()
+                                  : std::numeric_limits<double>::infinity();
+  return limit_closing_step(candidates, remaining_mw, context, state);
 }
 
 GridTime find_last_closing_time(const SwitchingContext& context,
@@ -108,14 +93,14 @@ GridTime find_last_closing_time(const SwitchingContext& context,
 
 /// A step follows `step_interval` and `reclose_dead_time`, once frequency is in the inner half of
 /// the band, which leaves room for its dip. The first step needs no such margin.
-std::optional<ProgramWait> find_settling_wait(const SwitchingContext& context,
+std::optional<ProgramWait> find_settling_wait(bool is_first_step, const SwitchingContext& context,
                                               const wire::SwitchingState& state) {
   const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
   if (context.now < context.last_incident.value_or(GridTime()) + reclose_dead_time) {
     return ProgramWait{"dead_time", fmt::format("Waiting until {} s after the last opening.",
                                                 reclose_dead_time / 1s)};
   }
-  if (state.restore().switched_count() > 0 && context.frequency_hz < minimum_hz) {
+  if (!is_first_step && context.frequency_hz < minimum_hz) {
     return ProgramWait{"frequency",
                        fmt::format("Waiting for frequency to rise from {:.3f} to {:g} Hz.",
                                    context.frequency_hz, minimum_hz)};
@@ -169,6 +154,37 @@ bool has_headroom_beside(const std::vector<FeederId>& closing, const SwitchingCo
 
 }  // namespace
 
+std::vector<FeederId> limit_closing_step(const std::vector<FeederId>& candidates,
+                                         double remaining_mw, const SwitchingContext& context,
+                                         const wire::SwitchingState& state) {
+  // In a small island, a step is no larger than the reserve that its governors hold.
+  const double limit_mw = std::min(
+      {max_restore_step_mw, get_headroom_mw(context, state), get_spinning_reserve_mw(context)});
+  double step_mw = 0;
+  std::vector<FeederId> step;
+  for (const FeederId feeder : candidates) {
+    const double load_mw = context[feeder].load_mw;
+    step_mw += get_pickup_mw(std::abs(load_mw));
+    remaining_mw -= load_mw;
+    if (remaining_mw < 0 || (!step.empty() && step_mw > limit_mw)) {
+      break;
+    }
+    step.push_back(feeder);
+  }
+  return step;
+}
+
+ProgramWait make_interlock_wait(const Interlock& interlock) {
+  return {interlock.refusal_reason, "Waiting for an interlock. " + interlock.message,
+          interlock.feeders};
+}
+
+std::optional<ProgramWait> find_closing_wait(const SwitchingContext& context,
+                                             const wire::SwitchingState& state) {
+  std::optional<ProgramWait> wait = find_old_table_wait(context, state);
+  return wait ? wait : find_settling_wait(/*is_first_step=*/false, context, state);
+}
+
 std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
                                              const wire::SwitchingState& state) {
   IslandContexts contexts(context, state);
@@ -186,14 +202,13 @@ std::optional<ProgramWait> find_island_wait(const SwitchingContext& context,
   const wire::SwitchingProgram& program = state.restore();
   // Missing measurements only delay a step: a new leader may still be catching up.
   if (const std::optional<Interlock> failed = find_failed_interlock(context, state)) {
-    return ProgramWait{failed->refusal_reason, "Waiting for an interlock. " + failed->message,
-                       failed->feeders};
+    return make_interlock_wait(*failed);
   }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   if (auto wait = find_old_table_wait(context, state); wait && !feeders.all.empty()) {
     return wait;
   }
-  if (auto wait = find_settling_wait(context, state)) {
+  if (auto wait = find_settling_wait(program.switched_count() == 0, context, state)) {
     return wait;
   }
   if (!has_reread_breakers(program, context)) {

@@ -1,5 +1,7 @@
 #include "coordinator/switching/stored_state.hpp"
 
+#include <algorithm>
+
 #include "coordinator/switching/index_validation.hpp"
 #include "coordinator/switching/migration.hpp"
 
@@ -16,6 +18,16 @@ void validate_indexes(const wire::SwitchingState& state, const Grid& grid) {
   validate_feeders(state.manual_shed().failed_feeders(), grid);
   validate_feeders(state.dead_area_opening().failed_feeders(), grid);
   validate_feeders(state.dead_area_opening().dead_area_plan().feeders(), grid);
+  std::ranges::for_each(state.manual_shed().shed_plan().named_targets(), validate_feeder);
+  std::ranges::for_each(state.manual_shed().shed_plan().deferred_targets(), validate_feeder);
+  const wire::OutagePlan& outage = state.rotating_outage().outage_plan();
+  validate_feeders(state.rotating_outage().failed_feeders(), grid);
+  validate_feeders(outage.group(), grid);
+  std::ranges::for_each(outage.members(), validate_feeder);
+  std::ranges::for_each(outage.held_openings(), validate_feeder, &wire::HeldOpening::target);
+  if (state.has_rotating_outage() && outage.slot_ns() <= 0) {
+    throw InputError("the stored rotating outage has slot_ns = {}", outage.slot_ns());
+  }
   for (const wire::ScopeEntry& entry : state.restore().restore_plan().scope()) {
     validate_feeder(entry.target());
   }

@@ -10,6 +10,8 @@
 #include "coordinator/switching/manual_shed.hpp"
 #include "coordinator/switching/restore.hpp"
 #include "coordinator/switching/restore_request.hpp"
+#include "coordinator/switching/rotating_outage.hpp"
+#include "coordinator/switching/rotating_outage_commands.hpp"
 
 namespace zomara {
 namespace {
@@ -71,15 +73,30 @@ struct CommandVisitor {
       end_restore(ProgramEvent::abort, {}, context, state);
       message = "Restore aborted.";
     }
+    if (suspend_begun_outage("abort", context.now, state)) {
+      message += " The rotating outage is suspended.";
+    }
     return make_acceptance(std::move(message));
   }
 
   SwitchingResult operator()(const ManualShedCommand& command) const {
-    validate_mw(command.mw);
+    if (command.mw != 0 || !command.has_selection()) {
+      validate_mw(command.mw);
+    }
+    validate_feeders(command.feeders, *context.grid);
     if (auto refusal = find_preview_refusal(command, context, state)) {
       return std::move(*refusal);
     }
     return start_manual_shed(command, origin.operator_name, context, state);
+  }
+
+  SwitchingResult operator()(const OutagePlanCommand& command) const {
+    validate_mw(command.mw);
+    return start_rotating_outage(command, origin.operator_name, context, state);
+  }
+
+  SwitchingResult operator()(const OutageActionCommand& command) const {
+    return apply_outage_action(command.action, context, state);
   }
 
   SwitchingResult operator()(const TagCommand& command) const {
@@ -122,6 +139,7 @@ void stop_rolled_back_programs(const SwitchingContext& context, wire::SwitchingS
   if (is_running(state.dead_area_opening())) {
     apply_event(ProgramEvent::stop, *state.mutable_dead_area_opening(), state, "store_rolled_back");
   }
+  end_rotating_outage(ProgramEvent::stop, "store_rolled_back", state);
   if (is_running(state.manual_shed())) {
     apply_event(ProgramEvent::stop, *state.mutable_manual_shed(), state, "store_rolled_back");
   }
@@ -143,7 +161,8 @@ SwitchingResult apply_switching_command(const SwitchingCommand& command,
 
 bool is_switching_active(const wire::SwitchingState& state) {
   return is_running(state.restore()) || is_running(state.manual_shed()) ||
-         is_running(state.dead_area_opening()) || !state.requests().empty() ||
+         is_running(state.rotating_outage()) || is_running(state.dead_area_opening()) ||
+         !state.requests().empty() ||
          std::ranges::any_of(state.orders(), [](const wire::BreakerOrder& order) {
            return order.phase() != wire::ORDER_OBEYED;
          });
@@ -153,6 +172,7 @@ std::vector<SwitchingResult> advance_switching(const SwitchingContext& context,
                                                wire::SwitchingState& state) {
   stop_rolled_back_programs(context, state);
   const std::vector<wire::BreakerOrder> obeyed_orders = advance_orders(context, state);
+  advance_rotating_outage(obeyed_orders, context, state);
   advance_restore(obeyed_orders, context, state);
   std::vector<RequestAnswer> answers = answer_requests(context, state);
   advance_manual_shed(obeyed_orders, answers, context, state);
@@ -160,6 +180,7 @@ std::vector<SwitchingResult> advance_switching(const SwitchingContext& context,
   plan_restore_step(context, state);
   plan_manual_shed_step(context, state);
   plan_dead_area_step(context, state);
+  plan_rotating_outage_step(context, state);
   std::vector<SwitchingResult> results;
   results.reserve(answers.size());
   for (RequestAnswer& answer : answers) {

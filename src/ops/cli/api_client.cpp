@@ -90,14 +90,15 @@ std::string ApiClient::get_text(const std::string& path) {
   return send_request({.target = path}).body;
 }
 
-Json ApiClient::get_pages(const std::string& path, std::size_t max_count) {
+Json ApiClient::get_pages(const std::string& path, std::size_t max_count, const Json& body) {
   const char separator = path.find('?') == std::string::npos ? '?' : '&';
   Json items = Json::array();
   while (true) {
     const std::size_t limit =
         max_count == 0 ? page_size : std::min(page_size, max_count - items.size());
-    Json page =
-        get_json(fmt::format("{}{}offset={}&limit={}", path, separator, items.size(), limit));
+    const std::string target =
+        fmt::format("{}{}offset={}&limit={}", path, separator, items.size(), limit);
+    Json page = body.is_null() ? get_json(target) : post_json(target, body);
     const Json& page_items = page.at("items");
     items.insert(items.end(), page_items.begin(), page_items.end());
     if (page_items.size() < limit || items.size() == max_count) {

@@ -36,7 +36,8 @@ class ApiClient {
   Json get_json(const std::string& path) { return Json::parse(get_text(path)); }
 
   /// Joins pages until "items" has `max_count` entries, or all of them if `max_count` is 0.
-  Json get_pages(const std::string& path, std::size_t max_count = 0);
+  /// A preview takes a `body`.
+  Json get_pages(const std::string& path, std::size_t max_count = 0, const Json& body = {});
 
   /// Like `get_pages`, for a list that a trim may shorten meanwhile. It omits no record that stays.
   Json get_all_records(const std::string& path);

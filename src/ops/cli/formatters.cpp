@@ -2,33 +2,12 @@
 
 #include <map>
 
-#include <fmt/args.h>
+#include <fmt/core.h>
 
 #include "ops/cli/text_table.hpp"
 
 namespace zomara::cli {
 namespace {
-
-/// Replaces each "{key}" in `pattern` with that field of `object`.
-std::string format_fields(std::string_view pattern, const Json& object) {
-  fmt::dynamic_format_arg_store<fmt::format_context> arguments;
-  for (const auto& [key, value] : object.items()) {
-    if (!value.is_object() && pattern.find('{' + key + '}') != std::string_view::npos) {
-      arguments.push_back(fmt::arg(key.c_str(), format_value(key, value)));
-    }
-  }
-  return fmt::vformat(pattern, arguments);
-}
-
-std::string format_page(const Json& page, const std::vector<std::string>& keys,
-                        const std::string& empty_message) {
-  std::string text = format_table(page.at("items"), keys, empty_message);
-  const std::size_t count = page.at("items").size();
-  if (const std::size_t total_count = page.value("total_count", count); count < total_count) {
-    text += fmt::format("{} of {} rows; --limit 0 shows all.\n", count, total_count);
-  }
-  return text;
-}
 
 std::string format_units(const Json& units) {
   return format_table(units,
@@ -156,6 +135,10 @@ std::string format_status(const Json& status) {
   pattern += "Alarms       {alarm_count} active, {unacknowledged_alarm_count} unacknowledged\n";
   pattern += status.at("is_restoring") ? "Switching    a restore is running\n" : "";
   pattern += status.at("is_shedding") ? "Switching    a manual shed is running\n" : "";
+  const std::string outage_status = status.value("rotating_outage_status", "");
+  if (outage_status == "scheduled" || outage_status == "running" || outage_status == "suspended") {
+    pattern += "Switching    a rotating outage is {rotating_outage_status}\n";
+  }
   pattern += "Coordinator  {coordinator} answered; ";
   pattern += status.at("leader").is_null() ? "NO leader" : "the leader is {leader}";
   pattern += status.at("is_synchronized") ? "\n" : "; NOT synchronized with the store\n";

@@ -9,6 +9,7 @@
 namespace zomara::cli {
 
 Json split_name_lists(ApiClient& client, const std::string& key, const Json& arguments) {
+  const char* field = key == "substations" ? "substation" : key == "tariffs" ? "tariff" : "name";
   Json items;
   const auto is_name = [&](const std::string& text) {
     if (items.is_null()) {
@@ -18,7 +19,7 @@ Json split_name_lists(ApiClient& client, const std::string& key, const Json& arg
                                                                  : "feeders");
     }
     return std::any_of(items.begin(), items.end(), [&](const Json& item) {
-      return equals_ignoring_case(item.at("name").get<std::string>(), text);
+      return equals_ignoring_case(item.at(field).get<std::string>(), text);
     });
   };
   Json names = Json::array();

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include <fmt/args.h>
 #include <fmt/format.h>
 
 #include "common/core/control_characters.hpp"
-#include "common/core/time_format.hpp"
 
 namespace zomara::cli {
 namespace {
@@ -15,22 +15,24 @@ constexpr std::size_t max_listed_count = 24;
 
 bool is_time_key(const std::string& key) {
   static const std::set<std::string> time_keys = {
-      "activation_s", "checked_s",         "cleared_s", "closed_s", "committed_s", "created_s",
-      "decided_s",    "inhibited_until_s", "onset_s",   "opened_s", "raised_s",    "start_s",
-      "time_s"};
+      "activation_s", "checked_s", "cleared_s", "closed_s",
+      "committed_s",  "created_s", "decided_s", "inhibited_until_s",
+      "onset_s",      "opened_s",  "raised_s",  "start_s",
+      "time_s",       "end_s"};
   return time_keys.contains(key);
 }
 
 std::string format_heading(const std::string& key) {
   if (is_time_key(key)) {
-    return key.substr(0, key.rfind('_')) + "_utc";
+    return key.substr(0, key.rfind('_')) + (get_display_zone().is_utc() ? "_utc" : "_local");
   }
   return key.starts_with("is_") ? key.substr(3) : key;
 }
 
 std::string format_number(const std::string& key, double value) {
   if (is_time_key(key)) {
-    return format_utc(GridTime(std::chrono::round<std::chrono::milliseconds>(from_seconds(value))));
+    return get_display_zone().format_time(
+        GridTime(std::chrono::round<std::chrono::milliseconds>(from_seconds(value))));
   }
   if (key.ends_with("_hz")) {
     return fmt::format("{:.3f}", value);
@@ -53,6 +55,11 @@ std::string format_list(const Json& items) {
 }
 
 }  // namespace
+
+TimeZone& get_display_zone() {
+  static TimeZone zone = TimeZone::load_system_zone();
+  return zone;
+}
 
 std::string format_value(const std::string& key, const Json& value) {
   if (value.empty()) {
@@ -93,6 +100,26 @@ std::string format_table(const Json& items, const std::vector<std::string>& keys
   std::string text;
   for (const std::string& line : lines) {
     text += line.substr(0, line.find_last_not_of(' ') + 1) + '\n';
+  }
+  return text;
+}
+
+std::string format_fields(std::string_view pattern, const Json& object) {
+  fmt::dynamic_format_arg_store<fmt::format_context> arguments;
+  for (const auto& [key, value] : object.items()) {
+    if (!value.is_object() && pattern.find('{' + key + '}') != std::string_view::npos) {
+      arguments.push_back(fmt::arg(key.c_str(), format_value(key, value)));
+    }
+  }
+  return fmt::vformat(pattern, arguments);
+}
+
+std::string format_page(const Json& page, const std::vector<std::string>& keys,
+                        const std::string& empty_message) {
+  std::string text = format_table(page.at("items"), keys, empty_message);
+  const std::size_t count = page.at("items").size();
+  if (const std::size_t total_count = page.value("total_count", count); count < total_count) {
+    text += fmt::format("{} of {} rows; --limit 0 shows all.\n", count, total_count);
   }
   return text;
 }

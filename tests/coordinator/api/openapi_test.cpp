@@ -45,6 +45,7 @@ struct OpenApi : testing::Test, ApiCluster {
     HttpRequest request{route.method, targets.value(route.path, route.path),
                         route.access == Access::scada ? scada_token : operator_token};
     if (route.method == "POST") {
+      request.target = request.target.substr(0, request.target.find('?'));
       Json body =
           route.parse_telemetry ? make_telemetry() : bodies.value(route.path, Json::object());
       if (route.parse_command) {
@@ -82,6 +83,12 @@ struct OpenApi : testing::Test, ApiCluster {
     "/api/v1/what-if": {"units": ["G02"], "lines": ["L05"], "dispatch": "peak"},
     "/api/v1/trim": {"before_s": 0},
     "/api/v1/shed": {"mw": 5},
+    "/api/v1/shed/preview": {"feeders": ["F020"], "substations": ["S09"], "mw": 3},
+    "/api/v1/rotating-outage": {"mw": 5, "duration_s": 7200,
+                                "slot_duration_s": 1800, "tariffs": ["interruptible"]},
+    "/api/v1/rotating-outage/preview": {"mw": 5, "duration_s": 7200, "slot_duration_s": 1800,
+                                        "substations": ["S09"], "should_replace": true},
+    "/api/v1/rotating-outage/actions": {"action": "resume"},
     "/api/v1/shadow": {"feeders": ["F011"], "is_shadowed": true},
     "/api/v1/lines": {"lines": ["L02"], "is_out_of_service": true},
     "/api/v1/tags": {"feeders": ["F002"], "is_tagged": true, "note": "crew on the line"},

@@ -35,10 +35,13 @@ bool extend_schedule(Schedule& schedule, std::size_t event_count, const Times& t
   if (event_count == 0) {
     return visit(schedule);
   }
+  const bool has_outage =
+      std::ranges::count(schedule, Event::plan_outage, &ScheduledEvent::event) > 0;
+  const std::size_t choice_count = has_outage ? event_names.size() : common_event_count;
   bool should_continue = true;
   for (const Duration time : times) {
     for (std::size_t index = 0;
-         index < event_names.size() && time >= schedule.back().time && should_continue; ++index) {
+         index < choice_count && time >= schedule.back().time && should_continue; ++index) {
       schedule.push_back({time, static_cast<Event>(index)});
       should_continue = extend_schedule(schedule, event_count - 1, times, visit);
       schedule.pop_back();
@@ -103,17 +106,61 @@ struct Schedules : testing::TestWithParam<std::size_t> {
   }
 };
 
-TEST_P(Schedules, KeepEveryPromise) {
+std::size_t get_depth() {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): the test has one thread.
   const char* depth = std::getenv("ZOMARA_EXPLORATION_DEPTH");
+  return depth == nullptr ? 1 : std::stoul(depth);
+}
+
+TEST_P(Schedules, KeepEveryPromise) {
   for (const Schedule& start :
        {Schedule{{0s, Event::restore_all}}, Schedule{{0s, Event::shed_one_feeder}}, dead_opening}) {
-    explore(start, depth == nullptr ? 1 : std::stoul(depth), phase_times);
+    explore(start, get_depth(), phase_times);
   }
   explore({{0s, Event::restore_all}}, 2, {phase_times[0], phase_times[1]});
 }
 
 INSTANTIATE_TEST_SUITE_P(SwitchingExploration, Schedules,
+                         testing::Range<std::size_t>(0, common_event_count),
+                         [](const auto& test) { return std::string(event_names[test.param]); });
+
+/// The restore has closed every feeder and ended by then.
+constexpr Duration outage_start = 2600ms;
+const Schedule outage_prefix = {{0s, Event::restore_all}, {outage_start, Event::plan_outage}};
+
+/// While the first opening is in transit; within the first slot; while the second opening is in
+/// transit; in the dead time; while the first closing is in transit; and just before the end.
+const Times outage_times = {outage_start + 140ms, outage_start + 3s,      outage_start + 10140ms,
+                            outage_start + 12s,   outage_start + 15340ms, outage_start + 19900ms};
+
+TEST(SwitchingExploration, UndisturbedRotatingOutageReachesEachPhase) {
+  const History history = run_schedule(outage_prefix, PlantedFault::none);
+  EXPECT_EQ(find_violation(history), "");
+  EXPECT_EQ(history.switching.rotating_outage().status(), wire::PROGRAM_COMPLETED);
+  ASSERT_EQ(history.operations.size(), 8);
+  const GridTime start_time = history.commands.at(0).command.issue_time.value();
+  for (const std::size_t index : {0, 1, 2}) {
+    EXPECT_EQ(history.operations[4 + index].state.is_open, index < 2);
+    EXPECT_THAT((history.operations[4 + index].time - start_time - outage_times[2 * index]) / 1ms,
+                testing::AllOf(testing::Gt(0), testing::Le(120)));
+  }
+  EXPECT_EQ(std::ranges::count_if(
+                history.openings,
+                [](const LogEntry& entry) { return entry.record.is_rotating_outage(); }),
+            2);
+}
+
+struct OutageSchedules : testing::TestWithParam<std::size_t> {};
+
+TEST_P(OutageSchedules, KeepEveryPromise) {
+  for (const Duration time : outage_times) {
+    Schedule prefix = outage_prefix;
+    prefix.push_back({time, static_cast<Event>(GetParam())});
+    EXPECT_THAT(explore_schedules(prefix, get_depth() - 1, outage_times), testing::IsEmpty());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SwitchingExploration, OutageSchedules,
                          testing::Range<std::size_t>(0, event_names.size()),
                          [](const auto& test) { return std::string(event_names[test.param]); });
 
@@ -132,10 +179,10 @@ TEST(SwitchingExploration, FindsEachPlantedFault) {
               StartsWith("aborted_restore_closed"));
   EXPECT_THAT(
       find_planted_fault(PlantedFault::rollback_has_no_mark, {restore, {260ms, Event::tag_0}}),
-      StartsWith("tag_lost"));
-  EXPECT_THAT(
-      find_planted_fault(PlantedFault::retry_has_new_request_id, {{0s, Event::shed_one_feeder}}),
-      StartsWith("refused_restore_closed"));
+      StartsWith("tagged_feeder_closed"));
+  EXPECT_THAT(find_planted_fault(PlantedFault::retry_has_new_request_id,
+                                 {{0s, Event::shed_one_feeder}, {0s, Event::restore_all}}),
+              StartsWith("refused_restore_closed"));
   EXPECT_THAT(find_planted_fault(PlantedFault::records_are_acknowledged_early, {restore}),
               StartsWith("details_lost"));
   EXPECT_THAT(find_planted_fault(PlantedFault::split_is_not_reported,

@@ -104,6 +104,9 @@ std::string_view check_closing(const History& history, const Operation& closing)
   if (opening->cause == wire::CAUSE_EXTERNAL && !is_cause_overridden) {
     return "external_opening_closed";
   }
+  if (history.get_sources(closing).has_outage) {
+    return "";  // `find_outage_violation` checks it.
+  }
   if (requests.empty()) {
     return "later_opening_closed";  // Any second closing by one restore is such a one.
   }
@@ -152,7 +155,7 @@ std::string_view check_commands(const History& history) {
   const auto opening_count =
       std::ranges::count_if(history.operations, [&](const Operation& operation) {
         return operation.state.is_open && operation.cause == wire::CAUSE_OPERATOR &&
-               !is_dead_opening(history, operation);
+               !is_dead_opening(history, operation) && !history.get_sources(operation).has_outage;
       });
   const auto shed_count = std::ranges::count_if(history.commands, [](const ClientCommand& client) {
     return client.event == Event::shed_one_feeder && client.is_accepted();
@@ -179,7 +182,8 @@ std::string find_violation(const History& history) {
                          operation.state.operation_count, operation.feeder);
     }
   }
-  return std::string(history.has_settled ? check_commands(history) : "never_settled");
+  const std::string_view name = history.has_settled ? check_commands(history) : "never_settled";
+  return std::string(name.empty() ? find_outage_violation(history) : name);
 }
 
 }  // namespace zomara::exploration

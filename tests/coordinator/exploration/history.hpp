@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@
 #include "coordinator/exploration/substation.hpp"
 #include "coordinator/node/command.hpp"
 #include "coordinator/state/event_log.hpp"
+#include "coordinator/switching/switching.pb.h"
 
 namespace zomara::exploration {
 
@@ -42,10 +44,19 @@ enum class Event : std::uint8_t {
   bus_dies,
   bus_is_energized,
   open_dead,
+  plan_outage,  ///< Feeder 0 or 1 is off for one slot, and the other for a second one.
+  resume_outage,
+  end_outage,
+  cancel_outage,
+  unit_trips,
 };
 
+/// The later events concern only a rotating outage.
+inline constexpr std::size_t common_event_count = static_cast<std::size_t>(Event::plan_outage);
+inline constexpr Duration outage_slot_duration = 10s;
+
 /// Indexed by `Event`.
-inline constexpr std::array<std::string_view, 27> event_names = {"restore_all",
+inline constexpr std::array<std::string_view, 32> event_names = {"restore_all",
                                                                  "restore_1_by_name",
                                                                  "shed_one_feeder",
                                                                  "abort",
@@ -71,7 +82,12 @@ inline constexpr std::array<std::string_view, 27> event_names = {"restore_all",
                                                                  "other_island_is_disturbed",
                                                                  "bus_dies",
                                                                  "bus_is_energized",
-                                                                 "open_dead"};
+                                                                 "open_dead",
+                                                                 "plan_outage",
+                                                                 "resume_outage",
+                                                                 "end_outage",
+                                                                 "cancel_outage",
+                                                                 "unit_trips"};
 
 struct ScheduledEvent {
   Duration time{};
@@ -110,6 +126,17 @@ struct Outage {
   GridTime end = GridTime::max();
 };
 
+/// Which programs sent orders for one operation of a breaker.
+struct OrderSources {
+  bool has_outage = false;
+  bool has_other_program = false;
+  bool was_outage_running = false;  ///< When the other program's order was sent.
+  GridTime outage_end_time;         ///< Of the plan that sent its last order.
+};
+
+/// A feeder, and its breaker's count and position after an operation.
+using OperationKey = std::tuple<std::uint32_t, std::uint32_t, bool>;
+
 /// What happened in one run.
 struct History {
   Schedule schedule;
@@ -121,6 +148,16 @@ struct History {
   std::vector<std::uint32_t> tagged_feeders;
   std::optional<GridTime> reserve_loss_time;
   std::vector<Outage> outages;
+  wire::SwitchingState switching;  ///< At the end.
+  std::optional<GridTime> trip_time;
+  std::map<OperationKey, OrderSources> order_sources;
+
+  OrderSources get_sources(const Operation& operation) const {
+    const auto match = order_sources.find(
+        {operation.feeder, operation.state.operation_count, operation.state.is_open});
+    return match != order_sources.end() && operation.cause == wire::CAUSE_OPERATOR ? match->second
+                                                                                   : OrderSources();
+  }
 
   bool has_event(Event event) const {
     return std::ranges::count(schedule, event, &ScheduledEvent::event) > 0;
@@ -129,6 +166,9 @@ struct History {
 
 /// Runs `schedule` on two real coordinators and three real relays, until they have settled.
 History run_schedule(const Schedule& schedule, PlantedFault fault);
+
+/// Returns the name of the first promise of a rotating outage that `history` breaks, if any.
+std::string_view find_outage_violation(const History& history);
 
 /// Returns the first broken promise, starting with its name, or an empty string.
 std::string find_violation(const History& history);

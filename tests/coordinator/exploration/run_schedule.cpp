@@ -4,6 +4,7 @@
 
 #include "coordinator/exploration/history.hpp"
 #include "coordinator/node/test_cluster.hpp"
+#include "coordinator/switching/program.hpp"
 #include "coordinator/switching/switching.hpp"
 #include "relay/log/breaker_log.hpp"
 
@@ -17,11 +18,11 @@ constexpr Duration retry_interval = 500ms;
 constexpr Duration bus_summary_period = 100ms;
 /// The backup then holds the first program with its first step.
 constexpr Duration backup_time = 140ms;
-/// Longer than a program's idle timeout after the longest fault.
-constexpr Duration settling_timeout = 100s;
+/// Longer than a program's idle timeout after a rotating outage and the longest fault.
+constexpr Duration settling_timeout = 150s;
 
 /// The feeders' bus has one fully loaded machine. The other machines are on two more, in a chain.
-Grid make_grid() {
+Grid make_grid(const Schedule& schedule) {
   Grid grid = make_small_grid();
   grid.lines = {{"L0", BusId{0}, BusId{1}, 0.1}, {"L1", BusId{1}, BusId{2}, 0.1}};
   for (std::uint32_t unit = 1; unit < grid.units.size(); ++unit) {
@@ -33,6 +34,9 @@ Grid make_grid() {
   grid.feeders.resize(feeder_count);
   for (Feeder& feeder : grid.feeders) {
     feeder.peak_mw = feeder_load_mw;
+  }
+  if (std::ranges::count(schedule, Event::plan_outage, &ScheduledEvent::event) > 0) {
+    grid.feeders[1].continuity_price = grid.feeders[0].continuity_price;
   }
   grid.dispatches[0].output_mw = {2, 1, 1, 1, 1};
   return grid;
@@ -75,8 +79,8 @@ class Link {
 
 class Run : TestCluster {
  public:
-  explicit Run(PlantedFault fault)
-      : TestCluster(make_grid(), {.scheme = Scheme::fixed_stages}),
+  Run(const Schedule& schedule, PlantedFault fault)
+      : TestCluster(make_grid(schedule), {.scheme = Scheme::fixed_stages}),
         fault_(fault),
         substation_(options, now) {
     nodes.resize(2);
@@ -85,7 +89,10 @@ class Run : TestCluster {
     for (MockFeeder& feeder : feeders) {
       feeder.is_read = feeder.is_reporting = false;
     }
-    observe_message = [this](std::size_t, const wire::Message& message) {
+    observe_message = [this](std::size_t sender, const wire::Message& message) {
+      if (message.has_switch_order()) {
+        record_order_sources(nodes[sender].coordinator->get_switching_state());
+      }
       send_to_relays(message);
     };
     // A relay closes only after it has measured for 1 s.
@@ -113,7 +120,10 @@ class Run : TestCluster {
     history.commands = commands_;
     history.reserve_loss_time = reserve_loss_time_;
     history.outages = outages_;
+    history.order_sources = order_sources_;
+    history.trip_time = trip_time_;
     if (history.has_settled) {
+      history.switching = get_leader().get_switching_state();
       history.openings = get_leader().get_state().log.get_entries();
       history.closings = get_leader().get_state().closings.get_entries();
       for (const wire::DoNotCloseTag& tag : get_leader().get_switching_state().tags()) {
@@ -217,6 +227,23 @@ class Run : TestCluster {
     return to_grid_time(header.planned_ns()) > active_time_ + 100ms;
   }
 
+  void record_order_sources(const wire::SwitchingState& state) {
+    const wire::SwitchingProgram& outage = state.rotating_outage();
+    for (const wire::BreakerOrder& order : state.orders()) {
+      const wire::SwitchTarget& target = order.target();
+      OrderSources& sources =
+          order_sources_[{target.feeder(), target.operation_count() + (order.is_close() ? 0 : 1),
+                          !order.is_close()}];
+      if (order.phase() == wire::ORDER_ACTIVE && order.program_id() == outage.id()) {
+        sources.has_outage = true;
+        sources.outage_end_time = to_grid_time(outage.outage_plan().end_ns());
+      } else if (order.phase() == wire::ORDER_ACTIVE) {
+        sources.has_other_program = true;
+        sources.was_outage_running = is_running(outage);
+      }
+    }
+  }
+
   void send_to_relays(wire::Message message) {
     if (fault_ == PlantedFault::orders_never_expire && message.has_switch_order()) {
       wire::SwitchOrder order;
@@ -229,6 +256,10 @@ class Run : TestCluster {
       order.ParseFromString(message.switch_order().order());
       order.clear_requires_dead_bus();
       message.mutable_switch_order()->set_order(order.SerializeAsString());
+    }
+    if (message.has_table_slice()) {
+      // A relay takes a slice with the previous signature for a copy.
+      message.mutable_table_slice()->set_signature(message.table_slice().slice());
     }
     // Tables arrive even if orders do not, so the leader takes the relays for reachable.
     (message.has_table_slice() ? table_link_ : downlink_)
@@ -339,6 +370,12 @@ class Run : TestCluster {
     call_after(100ms, [this, indexes] { acknowledge_rollback(indexes); });
   }
 
+  /// Another unit takes over the output, so no feeder opens.
+  void trip_unit() {
+    trip_time_ = trip_time_.value_or(now.grid);
+    unit_output_mw[1] += std::exchange(unit_output_mw[0], 0);
+  }
+
   void pause_leader() {
     const std::size_t index = select_leader();
     nodes[index].is_paused = true;
@@ -415,6 +452,20 @@ class Run : TestCluster {
         return set_energized(event == Event::bus_is_energized);
       case Event::open_dead:
         return add_command(event, DeadAreaCommand{{BusId{0}}});
+      case Event::plan_outage:
+        call_after(backup_time, [this] { backup_ = store; });
+        return add_command(event, OutagePlanCommand{.mw = feeder_load_mw - 0.1,
+                                                    .end = 2 * outage_slot_duration,
+                                                    .slot_duration = outage_slot_duration,
+                                                    .should_replace = true});
+      case Event::resume_outage:
+        return add_command(event, OutageActionCommand{OutageAction::resume});
+      case Event::end_outage:
+        return add_command(event, OutageActionCommand{OutageAction::end});
+      case Event::cancel_outage:
+        return add_command(event, OutageActionCommand{OutageAction::cancel});
+      case Event::unit_trips:
+        return trip_unit();
     }
   }
 
@@ -431,12 +482,14 @@ class Run : TestCluster {
   std::string bus_islands_;
   std::optional<GridTime> reserve_loss_time_;
   std::vector<Outage> outages_;
+  std::optional<GridTime> trip_time_;
+  std::map<OperationKey, OrderSources> order_sources_;
 };
 
 }  // namespace
 
 History run_schedule(const Schedule& schedule, PlantedFault fault) {
-  return Run(fault).execute_schedule(schedule);
+  return Run(schedule, fault).execute_schedule(schedule);
 }
 
 }  // namespace zomara::exploration

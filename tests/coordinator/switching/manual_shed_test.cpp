@@ -123,6 +123,48 @@ TEST_F(ManualShed, CanBeAborted) {
   EXPECT_THAT(switched_feeders, ElementsAre(6));
 }
 
+TEST_F(ManualShed, OpensOnlyNamedFeedersWhateverTheirLoadBecomes) {
+  EXPECT_TRUE(apply_command(ManualShedCommand{.feeders = to_feeders({1, 9, 11})}).is_accepted);
+  context.feeders[9].load_mw = 0.1;
+  context.feeders[11].load_mw = 0;
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(9, 11));
+  EXPECT_EQ(state.manual_shed().status(), wire::PROGRAM_COMPLETED);
+}
+
+TEST_F(ManualShed, RefusesANamedFeederThatCannotOpenButSkipsOneOfASubstation) {
+  context.feeders[9].is_blocked = true;
+  context.feeders[10].load_mw = -1;
+  const SwitchingResult refusal = apply_command(ManualShedCommand{.feeders = to_feeders({8, 9})});
+  EXPECT_EQ(refusal.reason, "feeders_unavailable");
+  EXPECT_EQ(refusal.feeders, to_feeders({9}));
+  EXPECT_EQ(apply_command(ManualShedCommand{.feeders = to_feeders({0})}).reason, "nothing_to_shed");
+  EXPECT_THAT(apply_command(ManualShedCommand{.substations = {BusId{2}}}).message,
+              testing::HasSubstr("Left closed: F9 is protected or inhibited, F10 is exporting."));
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(8, 11));
+}
+
+TEST_F(ManualShed, AmountOfASubstationAddsToARankedShed) {
+  const ManualShedCommand command{.mw = 2.9, .substations = {BusId{2}}};
+  EXPECT_EQ(apply_command(ManualShedCommand{.mw = 7, .substations = command.substations}).reason,
+            "insufficient_load");
+  apply_command(ManualShedCommand{1.5});
+  EXPECT_EQ(preview_manual_shed(command, context, state).feeders, to_feeders({8, 9, 6}));
+  apply_command(command);
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(8, 9, 6));
+}
+
+TEST_F(ManualShed, DoesNotReplaceANamedFeeder) {
+  stuck_feeders = {9};
+  apply_command(ManualShedCommand{.feeders = to_feeders({9, 10})});
+  log_opening(10, context.now, wire::CAUSE_EXTERNAL);
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre());
+  EXPECT_EQ(state.manual_shed().stop_reason(), "feeders_unavailable");
+}
+
 TEST(TripTest, OpensTheOnlyArmedFeederWithoutLoad) {
   SwitchingFixture fixture;
   for (SwitchingFeeder& feeder : fixture.context.feeders) {

@@ -24,6 +24,7 @@ inline std::vector<FeederId> to_feeders(std::initializer_list<std::uint32_t> ind
 /// Feeders 0 to 5 were shed a minute ago, and every restore interlock is satisfied.
 struct SwitchingFixture {
   SwitchingFixture() {
+    grid.buses = {{.name = "S0"}, {.name = "S1"}, {.name = "S2"}};
     grid.substations = {{.name = "S0"}, {.name = "S1"}, {.name = "S2"}};
     context = {.grid = &grid,
                .now = GridTime(1000s),
@@ -36,8 +37,9 @@ struct SwitchingFixture {
                .last_automatic_opening = GridTime(940s),
                .last_incident = GridTime(945s)};
     for (std::uint32_t index = 0; index < 12; ++index) {
-      grid.feeders.push_back(
-          {.name = "F" + std::to_string(index), .substation = SubstationId{index / 4}});
+      grid.feeders.push_back({.name = "F" + std::to_string(index),
+                              .substation = SubstationId{index / 4},
+                              .bus = BusId{index / 4}});
       grid.substations[index / 4].feeders.push_back(FeederId{index});
       context.ranking.push_back(FeederId{index});
       context.feeders.push_back({.is_known = true, .is_relay_reachable = true, .load_mw = 1.5});

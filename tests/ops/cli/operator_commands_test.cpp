@@ -104,6 +104,37 @@ TEST_F(OperatorCommands, ExitCodeSeparatesAcceptanceRefusalAndBadInput) {
   EXPECT_THAT(run_zomara("abort"), HasSubstr("Manual shed aborted."));
 }
 
+TEST_F(OperatorCommands, ShedNamesFeedersOrSubstations) {
+  EXPECT_THAT(run_zomara("shed --substations s01,S02 --preview"), HasSubstr("F012"));
+  run_zomara("shed --substations S99", 2);
+  run_zomara("shed --feeders F001,F002");
+  EXPECT_EQ(cluster.read_json("/audit")["items"][0]["feeders"], Json({"F001", "F002"}));
+}
+
+TEST_F(OperatorCommands, RotatingOutageIsPlannedInLocalTime) {
+  const std::string plan =
+      "rotating-outage 20 --start 18:00 --end 01:00 --slot-minutes 45 --tariffs "
+      "Residential_Basic --time-zone Atlantic/Azores";
+  EXPECT_THAT(run_zomara(plan + " --preview"), HasSubstr("2027-01-15T18:45:00.000-01:00"));
+  EXPECT_THAT(run_zomara("rotating-outage"), HasSubstr("No rotating outage"));
+  EXPECT_THAT(run_zomara(plan),
+              HasSubstr("from 2027-01-15T19:00:00.000Z to 2027-01-16T02:00:00.000Z. Slots: 10."));
+  EXPECT_THAT(run_zomara(plan, 1), HasSubstr("outage_in_progress"));
+  EXPECT_THAT(run_zomara("status"), HasSubstr("a rotating outage is scheduled"));
+  EXPECT_THAT(run_zomara("rotating-outage --notices --time-zone Atlantic/Azores"),
+              testing::ContainsRegex("10,2027-01-16T00:45:00.000-01:00,2027-01-16T01:00:00.000-01:"
+                                     "00,.F....,.S...,.residential_basic.,"));
+  for (const char* arguments :
+       {"20", "--end 22:00", "--resume --cancel", "--time-zone Mars",
+        "20 --minutes 60 --slot-minutes 30 --tariffs gold", "20 --end tonight --slot-minutes 30"}) {
+    run_zomara(std::string("rotating-outage ") + arguments, 2);
+  }
+  run_zomara("rotating-outage --suspend");
+  EXPECT_THAT(run_zomara("alarms"), HasSubstr("rotating_outage_halted"));
+  run_zomara("rotating-outage --cancel");
+  EXPECT_THAT(run_zomara("rotating-outage"), HasSubstr("cancelled"));
+}
+
 TEST_F(OperatorCommands, TagIsRemovedByItsId) {
   run_zomara("tag F002 --note first");
   run_zomara("tag F002 --note second");

@@ -14,7 +14,7 @@ namespace zomara {
 inline std::string run_program(const TemporaryDirectory& directory, const std::string& arguments,
                                int expected_exit_code) {
   const std::string command =
-      fmt::format("cd '{}' && '{}/zomara' > output 2>&1 {}", directory.get_path().string(),
+      fmt::format("cd '{}' && TZ=UTC '{}/zomara' > output 2>&1 {}", directory.get_path().string(),
                   ZOMARA_BINARY_DIRECTORY, arguments);
   const int status = std::system(command.c_str());
   std::string output = read_file(directory / "output");

@@ -3,6 +3,7 @@ import uPlot from "uplot";
 import { formatNumber, formatTime, formatTimeOfDay } from "../format";
 import { HOUR_S } from "../time";
 import { useElementSize } from "./element_size";
+import { TIME_ZONE, ZONE_LABEL } from "../time_zone";
 
 const LEGEND_HEIGHT_PX = 26;
 
@@ -42,7 +43,7 @@ function createPlot(options: ChartOptions, parent: HTMLElement) {
         x: { time: !hasRelativeTime },
         y: { range: (_, minimum, maximum) => getRange(minimum, maximum) },
       },
-      tzDate: (timeS) => uPlot.tzDate(new Date(timeS * 1000), "Etc/UTC"),
+      tzDate: (timeS) => uPlot.tzDate(new Date(timeS * 1000), TIME_ZONE),
       axes: [
         {
           ...axis,
@@ -55,7 +56,7 @@ function createPlot(options: ChartOptions, parent: HTMLElement) {
       series: [
         hasRelativeTime
           ? { label: "Time", value: (_, timeS) => formatSeconds(timeS) }
-          : { label: "UTC", value: (_, timeS) => formatTime(timeS, "ms") },
+          : { label: ZONE_LABEL, value: (_, timeS) => formatTime(timeS, "ms") },
         ...series.map((entry): uPlot.Series => ({
           stroke: getColor("text"),
           width: 1.5,

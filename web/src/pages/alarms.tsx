@@ -4,10 +4,11 @@ import type { Column } from "../components/data_table";
 import { PagedPanel } from "../components/paged_panel";
 import { formatNames, formatTime } from "../format";
 import { AlarmsPanel } from "../panels/alarms";
+import { ZONE_LABEL } from "../time_zone";
 
 const columns: Column<Schemas["Alarm"]>[] = [
   {
-    title: "First raised (UTC)",
+    title: `First raised (${ZONE_LABEL})`,
     width: "12.5em",
     renderCell: (row) => formatTime(row.first_raised_s),
   },

@@ -9,6 +9,7 @@ import { Panel } from "../components/panel";
 import { formatCount, formatNumber, formatTime } from "../format";
 import { useResource } from "../polling";
 import { listSamples } from "../trace";
+import { ZONE_LABEL } from "../time_zone";
 
 const DETAIL_PERIOD_MS = 5_000;
 
@@ -54,7 +55,7 @@ function makeColumns(selectIncident: (id: number) => void): Column<Schemas["Inci
         </button>
       ),
     },
-    { title: "Onset (UTC)", width: "15em", renderCell: formatOnset },
+    { title: `Onset (${ZONE_LABEL})`, width: "15em", renderCell: formatOnset },
     {
       title: "State",
       renderCell: (row) => (row.is_ongoing ? <Badge severity="advisory">ongoing</Badge> : "ended"),

@@ -4,6 +4,7 @@ import type { Column, TableProps } from "../components/data_table";
 import { DownloadButton } from "../components/download_button";
 import { PagedPanel } from "../components/paged_panel";
 import { formatDuration, formatNames, formatNumber, formatReason, formatTime } from "../format";
+import { ZONE_LABEL } from "../time_zone";
 
 type LogEntry = Schemas["LogEntry"];
 
@@ -20,7 +21,7 @@ const logTable: TableProps<LogEntry> = {
   emptyText: "No breaker has opened.",
   columns: [
     {
-      title: "Opened (UTC)",
+      title: `Opened (${ZONE_LABEL})`,
       width: "15em",
       renderCell: renderUnlessLost("opened_s", (entry) => formatTime(entry.opened_s, "ms")),
     },
@@ -64,7 +65,7 @@ const closingTable: TableProps<Schemas["Closing"]> = {
   emptyText: "No breaker has closed.",
   columns: [
     {
-      title: "Closed (UTC)",
+      title: `Closed (${ZONE_LABEL})`,
       width: "15em",
       renderCell: (entry) =>
         entry.closed_s === null ? lostBadge : formatTime(entry.closed_s, "ms"),
@@ -76,7 +77,7 @@ const closingTable: TableProps<Schemas["Closing"]> = {
       renderCell: (entry) => (entry.cause === "unknown" ? lostBadge : <Badge>{entry.cause}</Badge>),
     },
     {
-      title: "Opened (UTC)",
+      title: `Opened (${ZONE_LABEL})`,
       width: "15em",
       renderCell: (entry) => formatTime(entry.opened_s, "ms"),
     },
@@ -95,7 +96,11 @@ const auditTable: TableProps<Schemas["AuditEntry"]> = {
   getKey: (entry) => entry.request_id,
   emptyText: "No command is recorded.",
   columns: [
-    { title: "Time (UTC)", width: "15em", renderCell: (entry) => formatTime(entry.time_s) },
+    {
+      title: `Time (${ZONE_LABEL})`,
+      width: "15em",
+      renderCell: (entry) => formatTime(entry.time_s),
+    },
     { title: "Operator", width: "11%", renderCell: (entry) => entry.operator },
     { title: "Command", width: "25%", renderCell: (entry) => entry.description },
     { title: "Feeders", width: "10%", renderCell: (entry) => formatNames(entry.feeders) },

@@ -1,12 +1,18 @@
-import type { ApiClient } from "../api/client";
+import { type ApiClient, RequestError } from "../api/client";
 import type { Schemas } from "../api/types";
 import type { Command } from "../commands";
 import { Badge } from "../components/badge";
 import { type Column, DataTable } from "../components/data_table";
-import { CommandForm, NumberField } from "../components/form";
+import { CommandForm, FeedersField, NumberField, TextField } from "../components/form";
 import { NameList } from "../components/name_list";
 import { Panel } from "../components/panel";
-import { type FormValues, makeAmountField, parseRequiredNumber } from "../form_values";
+import {
+  type FormValues,
+  makeAmountField,
+  parseNumber,
+  parseOptionalNames,
+  parseRequiredNumber,
+} from "../form_values";
 import { formatCount, formatError, formatNames, formatNumber } from "../format";
 import { FrequencyPanel } from "../panels/frequency";
 import { ProgramProgress } from "../panels/program";
@@ -21,6 +27,7 @@ const MAX_PREVIEW_AGE_S = 10;
 const amountField = makeAmountField("Amount");
 
 type Preview = Schemas["ShedPreview"];
+type ShedRequest = Schemas["ShedRequest"];
 
 const tariffColumns: Column<Preview["tariffs"][number]>[] = [
   { title: "Tariff", renderCell: (row) => row.tariff },
@@ -48,7 +55,15 @@ function PreviewAge({ sentMs }: { sentMs: number }) {
   );
 }
 
-function ShedPreview({ preview, sentMs }: { preview: Preview; sentMs: number }) {
+function ShedPreview({
+  preview,
+  sentMs,
+  hasNames,
+}: {
+  preview: Preview;
+  sentMs: number;
+  hasNames: boolean;
+}) {
   if (!preview.is_acceptable)
     return <RequiredCheckbox label={`${preview.message} Send it anyway.`} />;
   const share = preview.shed_mw / preview.connected_mw;
@@ -61,6 +76,7 @@ function ShedPreview({ preview, sentMs }: { preview: Preview; sentMs: number }) 
         <strong>{customers}</strong>: {formatNumber(preview.shed_mw, 1, "MW")}, {shareText}.
         {preview.includes_running_shed && " That includes the remainder of the running shed."}
       </p>
+      {hasNames && <p>{preview.message}</p>}
       <p class="muted">
         If loads change, one more feeder may be added. After any larger change, the shed is refused.
       </p>
@@ -81,9 +97,27 @@ function ShedPreview({ preview, sentMs }: { preview: Preview; sentMs: number }) 
   );
 }
 
-async function readPreview(client: ApiClient, mw: number) {
-  const readPage = (offset: number) =>
-    client.readJson<Preview>("/shed/preview", { mw, offset, limit: PREVIEW_PAGE_SIZE });
+const hasNames = (request: ShedRequest) => Boolean(request.feeders ?? request.substations);
+
+function parseShedRequest(values: FormValues): ShedRequest {
+  const feeders = parseOptionalNames(values.feeders);
+  const substations = parseOptionalNames(values.substations);
+  const parseAmount = feeders || substations ? parseNumber : parseRequiredNumber;
+  return { mw: parseAmount(values, amountField), feeders, substations };
+}
+
+function formatShedTitle({ mw, feeders = [], substations = [] }: ShedRequest) {
+  const names = formatNames([...feeders, ...substations]);
+  return `Shed ${[mw && `${mw} MW`, names].filter(Boolean).join(" of ")}`;
+}
+
+async function readPreview(client: ApiClient, request: ShedRequest) {
+  const readPage = (offset: number) => {
+    const query = { offset, limit: PREVIEW_PAGE_SIZE };
+    return hasNames(request)
+      ? client.readJson<Preview>("/shed/preview", query, request)
+      : client.readJson<Preview>("/shed/preview", { mw: request.mw!, ...query });
+  };
   const preview = await readPage(0);
   for (let offset = PREVIEW_PAGE_SIZE; offset < preview.total_count; offset += PREVIEW_PAGE_SIZE)
     preview.items.push(...(await readPage(offset)).items);
@@ -92,18 +126,19 @@ async function readPreview(client: ApiClient, mw: number) {
 
 /** A failed preview does not prevent an emergency shed. */
 async function makeShedCommand(client: ApiClient, values: FormValues): Promise<Command> {
-  const mw = parseRequiredNumber(values, amountField);
-  const command = { path: "/shed", body: { mw }, title: `Shed ${mw} MW` };
+  const request = parseShedRequest(values);
+  const command = { path: "/shed", body: request, title: formatShedTitle(request) };
   const sentMs = performance.now();
   try {
-    const preview = await readPreview(client, mw);
+    const preview = await readPreview(client, request);
     const feeders = preview.is_acceptable ? preview.items.map((row) => row.feeder) : undefined;
     return {
       ...command,
-      body: { mw, previewed_feeders: feeders },
-      confirmation: <ShedPreview preview={preview} sentMs={sentMs} />,
+      body: { ...request, previewed_feeders: feeders },
+      confirmation: <ShedPreview preview={preview} sentMs={sentMs} hasNames={hasNames(request)} />,
     };
   } catch (error) {
+    if (error instanceof RequestError && error.status === 400) throw error;
     const label = `${formatError(error)} Shed without a preview.`;
     return { ...command, confirmation: <RequiredCheckbox label={label} /> };
   }
@@ -118,10 +153,13 @@ export function ManualShedPage() {
         <p>
           Opens feeders in rank order until the total is nearest to the amount, which adds to any
           manual shed that is running. Protected, inhibited, shadowed, exporting and unreachable
-          feeders are skipped.
+          feeders are skipped. If you name feeders or substations, only those open: all of them,
+          unless you enter an amount.
         </p>
         <CommandForm submitLabel="Shed" makeCommand={(values) => makeShedCommand(client, values)}>
           <NumberField field={amountField} />
+          <FeedersField />
+          <TextField label="Substations, separated by commas" name="substations" />
         </CommandForm>
         <ProgramProgress name="Manual shed" program={poll.data?.manual_shed} />
       </Panel>

@@ -24,6 +24,7 @@ import {
   parseChange,
   type SettingsChange,
 } from "../settings_change";
+import { ZONE_LABEL } from "../time_zone";
 
 function PriceResetButton({ feeder }: { feeder: string }) {
   const body = { feeders: [feeder], should_reset_price: true };
@@ -124,7 +125,9 @@ function CurrentSettings({ settings }: { settings: Schemas["Settings"] }) {
       Revision {settings.revision}. {describeRotation(settings.rotation_period_s)} Reserve credit{" "}
       {settings.reserve_credit}.{" "}
       {settings.activation_s !== null && (
-        <Badge severity="advisory">New order at {formatTimeOfDay(settings.activation_s)} UTC</Badge>
+        <Badge severity="advisory">
+          New order at {formatTimeOfDay(settings.activation_s)} {ZONE_LABEL}
+        </Badge>
       )}
     </p>
   );

@@ -9,6 +9,7 @@ import { Panel } from "../components/panel";
 import { type FormValues, parseFeeders } from "../form_values";
 import { formatCount, formatNames, formatNumber, formatReason, formatTime } from "../format";
 import { useResource } from "../polling";
+import { ZONE_LABEL } from "../time_zone";
 
 const FEEDER_LIMIT = 10;
 
@@ -39,7 +40,11 @@ const feederColumns: Column<Schemas["TableRow"]>[] = [
 ];
 
 const tripColumns: Column<Schemas["ShadowTrip"]>[] = [
-  { title: "Decided (UTC)", width: "15em", renderCell: (row) => formatTime(row.decided_s, "ms") },
+  {
+    title: `Decided (${ZONE_LABEL})`,
+    width: "15em",
+    renderCell: (row) => formatTime(row.decided_s, "ms"),
+  },
   { title: "Feeder", renderCell: (row) => row.feeder },
   { title: "Load MW", isNumeric: true, renderCell: (row) => formatNumber(row.load_mw, 2) },
   { title: "Reason", width: "55%", renderCell: formatReason },

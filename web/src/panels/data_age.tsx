@@ -3,6 +3,7 @@ import { formatCount, formatDuration, formatError, formatNumber, formatTimeOfDay
 import { useClock } from "../polling";
 import { useStatus } from "../session";
 import { getGridTime, MAX_VIEW_AGE_S } from "../time";
+import { BROWSER_TIME_ZONE, TIME_ZONE, toggleTimeZone, ZONE_LABEL } from "../time_zone";
 
 function useViewAge() {
   const timedStatus = useStatus();
@@ -30,7 +31,15 @@ export function DataAge() {
           {formatCount(fleet.unknown_count, "breaker")} unread{unknownAge}
         </Badge>
       )}
-      <span class="muted">{formatTimeOfDay(timeS)} UTC</span>
+      <button
+        class="link muted"
+        aria-label="Time zone"
+        title={`${TIME_ZONE}. Click to switch between local time and UTC.`}
+        disabled={BROWSER_TIME_ZONE === "UTC"}
+        onClick={toggleTimeZone}
+      >
+        {formatTimeOfDay(timeS)} {ZONE_LABEL}
+      </button>
     </>
   );
 }

@@ -7,6 +7,7 @@ import { Panel } from "../components/panel";
 import { type FormValues, parseNote } from "../form_values";
 import { formatTime } from "../format";
 import { useResource } from "../polling";
+import { ZONE_LABEL } from "../time_zone";
 
 const FEEDER_PERIOD_MS = 5_000;
 
@@ -18,7 +19,11 @@ const makeColumns = (getState: (substation: string) => string): Column<Schemas["
     renderCell: (check) => check.open_feeders.join(", ") || "none",
   },
   { title: "Operator", renderCell: (check) => check.operator },
-  { title: "Checked (UTC)", width: "12em", renderCell: (check) => formatTime(check.checked_s) },
+  {
+    title: `Checked (${ZONE_LABEL})`,
+    width: "12em",
+    renderCell: (check) => formatTime(check.checked_s),
+  },
   { title: "State", width: "7em", renderCell: (check) => getState(check.substation) },
 ];
 

@@ -6,6 +6,7 @@ import { Panel } from "../components/panel";
 import { type FormValues, parseFeeders, parseNote } from "../form_values";
 import { formatCount, formatNames, formatTime } from "../format";
 import { useResource } from "../polling";
+import { ZONE_LABEL } from "../time_zone";
 
 function makeTagCommand(values: FormValues): Command {
   const feeders = parseFeeders(values);
@@ -37,7 +38,7 @@ const makeColumns = (tags: Tag[]): Column<Tag>[] => [
   { title: "Feeder", width: "14%", renderCell: (tag) => tag.feeder },
   { title: "Note", renderCell: (tag) => tag.note },
   { title: "Operator", width: "14%", renderCell: (tag) => tag.operator },
-  { title: "Since (UTC)", width: "12em", renderCell: (tag) => formatTime(tag.created_s) },
+  { title: `Since (${ZONE_LABEL})`, width: "12em", renderCell: (tag) => formatTime(tag.created_s) },
   {
     title: "",
     width: "7em",

@@ -1,0 +1,1 @@
+zomara_add_library(calendar zomara::core absl::time)

@@ -1,0 +1,1 @@
+zomara_add_test(calendar zomara::calendar)

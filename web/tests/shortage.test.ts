@@ -1,0 +1,102 @@
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import type { Schemas } from "../src/api/types";
+import {
+  clickButton,
+  confirmCommand,
+  downloadFile,
+  expectNotice,
+  expectText,
+  getGroup,
+  getPanel,
+  openPage,
+  saveScreenshot,
+  selectPage,
+  signIn,
+} from "./browser";
+import { readStatus, type StandIn, startStandIn } from "./stand_in";
+
+/** UTC+05:45 all year. */
+const TIME_ZONE = "Asia/Kathmandu";
+const ZONE_OFFSET_S = 20_700;
+const NAMED_FEEDER = "F001";
+
+const formatLocalTime = (timeS: number) =>
+  new Date((timeS + ZONE_OFFSET_S) * 1000).toISOString().slice(0, 19);
+
+const readOutage = (standIn: StandIn): Schemas["RotatingOutage"] =>
+  standIn.runCommand("rotating-outage");
+
+async function checkNamedShed(page: Page) {
+  await selectPage(page, "Manual shed");
+  await page.getByLabel("Feeders, separated").fill("F999");
+  await clickButton(page, "Shed");
+  await expectText(page.getByRole("alert"), 'unknown feeder "F999"');
+  await page.getByLabel("Feeders, separated").fill(NAMED_FEEDER);
+  await confirmCommand(page, "Shed");
+  await expectText(getGroup(page, "Progress"), /Manual shed completed.*Switched 1 feeder/s);
+}
+
+/** Returns the feeders of each of two slots of 30 s. */
+async function checkPlan(page: Page, standIn: StandIn) {
+  await selectPage(page, "Rotation");
+  // A browser omits zero seconds from the value of a date input.
+  const endTime = formatLocalTime(readStatus(standIn).time_s + 58).replace(/:00$/, "");
+  await page.getByLabel("Amount in MW").fill("4");
+  await page.getByLabel("End (local)").fill(endTime);
+  await page.getByLabel("Slot length").fill("0,5");
+  await page.getByLabel("Tariffs").fill("residential_basic");
+  await clickButton(page, "Plan");
+  await expectText(
+    page.getByRole("dialog"),
+    /4\.0 MW.*residential_basic.*The first of 2 slots starts now/s,
+  );
+  await saveScreenshot(page, "outage-preview");
+  await clickButton(page, "Confirm");
+  await expectText(getPanel(page, "Slots"), endTime.replace("T", " "));
+  const notices = await downloadFile(page, "Download notice list");
+  expect(notices).toContain('+05:45,"F');
+  return ["1", "2"].map((slot) =>
+    notices
+      .split("\r\n")
+      .map((row) => row.split(","))
+      .filter((cells) => cells[0] === slot)
+      .map((cells) => cells[3]!.slice(1, -1))
+      .sort(),
+  );
+}
+
+async function expectOpenFeeders(standIn: StandIn, feeders: string[] | undefined) {
+  await expect
+    .poll(() => readOutage(standIn).plan!.open_feeders, { timeout: 60_000, interval: 500 })
+    .toEqual(feeders);
+}
+
+/** The next leader changes the groups. */
+async function checkRotation(page: Page, standIn: StandIn, groups: string[][]) {
+  await expectOpenFeeders(standIn, groups[0]);
+  await clickButton(page, "Suspend");
+  await expectText(page.getByRole("banner"), "A rotating outage is suspended");
+  standIn.signalCoordinator(readStatus(standIn).leader!, "SIGKILL");
+  await confirmCommand(page, "Resume");
+  await expectNotice(page, "Accepted: Rotating outage: resume");
+  await expect
+    .poll(() => readOutage(standIn).items[0]?.slot, { timeout: 60_000, interval: 500 })
+    .toBe(2);
+  await expectOpenFeeders(standIn, readOutage(standIn).items[0]!.feeders.sort());
+  expect(readOutage(standIn).plan!.open_feeders).toContain(groups[1]![0]);
+  await saveScreenshot(page, "rotating-outage");
+  await confirmCommand(page, "End now");
+  await expectText(getGroup(page, "Progress"), /Rotating outage completed.*Off now: 0 feeders/s);
+  expect(readStatus(standIn).fleet.open_count).toBe(1);
+  expect(standIn.runCommand("incidents").total_count).toBe(0);
+}
+
+test("runs a shortage on the real cluster through a failover", { timeout: 200_000 }, async () => {
+  const page = await openPage({ timezoneId: TIME_ZONE, viewport: { width: 1200, height: 900 } });
+  const standIn = await startStandIn();
+  await signIn(page, standIn.urls[0]!, standIn.token);
+  await expectText(getGroup(page, "Relays armed"), "460 of 460");
+  await checkNamedShed(page);
+  await checkRotation(page, standIn, await checkPlan(page, standIn));
+});
