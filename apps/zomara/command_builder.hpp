@@ -97,8 +97,10 @@ class CommandBuilder {
 
   /// `name` prints CSV in place of the usual output.
   CLI::Option* add_csv(const std::string& name, const std::string& help) {
-    CLI::Option* option =
-        command.add_flag(name, arguments->is_csv, help)->excludes("--json", "--limit");
+    CLI::Option* option = command.add_flag(name, arguments->is_csv, help)->excludes("--json");
+    if (CLI::Option* limit = command.get_option_no_throw("--limit")) {
+      option->excludes(limit);
+    }
     command
         .add_flag("--bom", arguments->has_bom,
                   "Start with a byte-order mark, so that Excel keeps accents")

@@ -111,8 +111,49 @@ void install_rotating_outage(CLI::App& app, int& exit_code) {
   builder.set_action(exit_code, run_rotating_outage);
 }
 
+void run_outages(Session& session, const Arguments& arguments) {
+  std::string query =
+      make_zone_query(arguments) + "&period=" + encode_url_component(arguments.name);
+  const GridTime now = read_sample_time(session);
+  for (const auto& [option, key, text] : {std::tuple("--since", "since_s", arguments.start_time),
+                                          std::tuple("--until", "until_s", arguments.end_time)}) {
+    if (!text.empty()) {
+      // A time of day is the last one that has passed.
+      const GridTime time = get_display_zone().parse_time(option, text, now - 24h + 1s);
+      query += fmt::format("&{}={:.3f}", key, to_seconds(time.time_since_epoch()));
+    }
+  }
+  if (arguments.body.contains("min_duration_s")) {
+    query += "&min_duration_s=" + encode_url_component(arguments.body.at("min_duration_s").dump());
+  }
+  if (arguments.is_csv) {
+    fmt::print("{}", session.get_client().get_text("/outages.csv?" + query));
+  } else {
+    session.print_response(session.get_client().get_json("/outages?" + query),
+                           format_outage_report);
+  }
+}
+
+void install_outages(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "outages",
+                         "Show customer-minutes, unserved energy, SAIDI, SAIFI and compensation");
+  builder.command
+      .add_option("--since", builder.arguments->start_time,
+                  "2027-01-08, 2027-01-08T18:00 or 18:00 (default: the first outage)")
+      ->type_name("TIME");
+  builder.command
+      .add_option("--until", builder.arguments->end_time,
+                  "Exclusive; a date means its start (default: now)")
+      ->type_name("TIME");
+  builder.command.add_option("--period", builder.arguments->name, "hour, day, month or year");
+  add_minutes(builder, "--min-minutes", "min_duration_s", "Omit shorter outages; IEEE 1366 uses 5");
+  builder.add_csv("--csv", "Print a row for each period, tariff and cause");
+  builder.set_action(exit_code, run_outages);
+}
+
 void install_outage_commands(CLI::App& app, int& exit_code) {
   install_rotating_outage(app, exit_code);
+  install_outages(app, exit_code);
 }
 
 const CommandRegistration registration("outage", install_outage_commands);

@@ -6,6 +6,7 @@ import { IncidentsPage } from "./pages/incidents";
 import { IslandsPage } from "./pages/islands";
 import { LogPage } from "./pages/log";
 import { ManualShedPage } from "./pages/manual_shed";
+import { OutagesPage } from "./pages/outages";
 import { OverviewPage } from "./pages/overview";
 import { RestorePage } from "./pages/restore";
 import { RotatingOutageBanner, RotatingOutagePage } from "./pages/rotating_outage";
@@ -36,6 +37,7 @@ const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearch
   ["#settings", ["Settings", SettingsPage]],
   ["#shadow", ["Shadow", ShadowPage]],
   ["#log", ["Log", LogPage]],
+  ["#outages", ["Outages", OutagesPage]],
   ["#incidents", ["Incidents", IncidentsPage]],
 ]);
 

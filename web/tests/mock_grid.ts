@@ -91,6 +91,7 @@ export function makeTable(grid: Grid) {
       breaker: "closed",
       last_known_breaker: null,
       read_s: null,
+      off_since_s: null,
       is_estimated: false,
       is_shadowed: false,
       block_state: "none",

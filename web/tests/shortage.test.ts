@@ -92,6 +92,33 @@ async function checkRotation(page: Page, standIn: StandIn, groups: string[][]) {
   expect(standIn.runCommand("incidents").total_count).toBe(0);
 }
 
+/** Compares the console's figures with the closings that the log lists. */
+async function checkAccounting(page: Page, standIn: StandIn) {
+  await selectPage(page, "Restore");
+  const [{ off_since_s }] = standIn.runCommand("restore").items;
+  await expectText(
+    getPanel(page, "2. Review the open feeders"),
+    formatLocalTime(off_since_s).slice(11),
+  );
+  await saveScreenshot(page, "off-since");
+  await selectPage(page, "Outages");
+  const closings: Schemas["Closing"][] = standIn.runCommand("closings").items;
+  const customerMinutes = closings.reduce(
+    (sum, { feeder, outage_duration_s }) =>
+      sum + (standIn.runCommand("table", feeder).items[0].customer_count * outage_duration_s!) / 60,
+    0,
+  );
+  await expectText(
+    getGroup(page, "Cause"),
+    new RegExp(`manual\\s+1\\s+1\\s.*rotating\\s+${closings.length}\\s+0\\s+0\\s`, "s"),
+  );
+  const row = (await downloadFile(page, "Download CSV"))
+    .split("\r\n")
+    .find((line) => line.includes(",rotating,"));
+  expect(Number(row!.split(",")[10])).toBeCloseTo(customerMinutes, 1);
+  await saveScreenshot(page, "outages");
+}
+
 test("runs a shortage on the real cluster through a failover", { timeout: 200_000 }, async () => {
   const page = await openPage({ timezoneId: TIME_ZONE, viewport: { width: 1200, height: 900 } });
   const standIn = await startStandIn();
@@ -99,4 +126,5 @@ test("runs a shortage on the real cluster through a failover", { timeout: 200_00
   await expectText(getGroup(page, "Relays armed"), "460 of 460");
   await checkNamedShed(page);
   await checkRotation(page, standIn, await checkPlan(page, standIn));
+  await checkAccounting(page, standIn);
 });

@@ -64,6 +64,12 @@ HttpResponse get_shed_preview(const ApiRequest& request);
 HttpResponse list_tags(const ApiRequest& request);
 HttpResponse list_field_checks(const ApiRequest& request);
 
+// outage_handlers.cpp
+HttpResponse get_outages(const ApiRequest& request);
+HttpResponse get_outages_csv(const ApiRequest& request);
+/// Returns null for a closed feeder, and if the log lacks the time of its opening.
+nlohmann::json encode_off_since(const ApiRequest& request, FeederId feeder);
+
 // rotating_outage_handlers.cpp
 HttpResponse get_rotating_outage(const ApiRequest& request);
 HttpResponse get_outage_preview(const ApiRequest& request);

@@ -46,6 +46,16 @@ Route make_preview(const std::string& path, HttpResponse (*handler)(const ApiReq
   return route;
 }
 
+/// A small response that takes a pass over every outage.
+Route make_report(const std::string& path, HttpResponse (*handler)(const ApiRequest&),
+                  std::vector<std::string> query_names = {}) {
+  query_names.insert(query_names.end(),
+                     {"since_s", "until_s", "period", "time_zone", "min_duration_s"});
+  Route route = make_read(path, handler, std::move(query_names));
+  route.min_cost = 100ms;
+  return route;
+}
+
 Route make_command(const std::string& path, OperatorCommand (*parser)(const ApiRequest&)) {
   return {.method = "POST",
           .path = "/api/v1" + path,
@@ -132,6 +142,8 @@ std::vector<Route> make_api_routes() {
       make_read("/log.csv", api::get_log_csv, {"bom"}),
       make_read("/closings", api::list_closings, {"order", "offset", "limit"}),
       make_read("/closings.csv", api::get_closings_csv, {"bom"}),
+      make_report("/outages", api::get_outages),
+      make_report("/outages.csv", api::get_outages_csv, {"bom"}),
       make_read("/audit", api::list_audit_entries, {"request_id", "order", "offset", "limit"}),
       make_command("/trim", api::parse_trim),
       make_read("/incidents", api::list_incidents, {"order", "offset", "limit"}),

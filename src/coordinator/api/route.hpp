@@ -89,6 +89,7 @@ struct Route {
   bool is_rate_limited = true;  ///< For reads: the response counts toward `max_read_bytes_per_s`.
   /// For reads: the response waits briefly while `FleetState::is_reopening_breaker` holds.
   bool awaits_reopening = false;
+  Duration min_cost{};  ///< For reads: an account's requests average at least this interval.
 };
 
 struct ApiSettings {

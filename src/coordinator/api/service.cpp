@@ -261,7 +261,7 @@ HttpResponse ApiService::serve_read(const Route& route, const ApiRequest& reques
                             route_start = std::max(route_time, now)](std::size_t size) {
     const Duration cost = from_seconds(static_cast<double>(size) / max_read_bytes_per_s);
     shared_time = shared_start + std::min(cost, max_shared_read_cost);
-    route_time = route_start + cost;
+    route_time = route_start + std::max(cost, route.min_cost);
   };
   charge_read(std::max(min_read_size, request.body.size()));  // In case the handler throws.
   HttpResponse response = route.handle_read(request);

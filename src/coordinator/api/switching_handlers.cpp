@@ -194,6 +194,7 @@ HttpResponse get_restore(const ApiRequest& request) {
     item["cause"] = get_cause_name(feeders[index].exclusion == RestoreExclusion::unobserved
                                        ? wire::CAUSE_UNKNOWN
                                        : context[feeder].cause);
+    item["off_since_s"] = encode_off_since(request, feeder);
     item["exclusion"] = restore_exclusion_names[to_index(feeders[index].exclusion)];
     item["is_protected"] = context[feeder].is_blocked && !context[feeder].is_shadowed;
     return item;

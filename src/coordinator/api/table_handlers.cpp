@@ -86,6 +86,7 @@ Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::si
   row["last_known_breaker"] =
       encode_if(!status.is_known(now) && (last_known.is_open || last_known.time != GridTime()),
                 get_position_name(last_known.is_open));
+  row["off_since_s"] = encode_off_since(request, id);
   row["read_s"] = encode_time(last_known.time);
   row["relay_mode"] = get_mode_name(feeder, status, now);
   row["table_age_s"] = encode_if(has_table, round_value(to_seconds(status.table_age)));

@@ -5,6 +5,7 @@
 #include "common/protocol/log_limits.hpp"
 #include "common/protocol/routing.hpp"
 #include "coordinator/node/capacity.hpp"
+#include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/held_openings.hpp"
 #include "coordinator/tables/ranking.hpp"
 
@@ -58,6 +59,12 @@ void add_accounting_fields(const Observations& node, wire::LogRecord& record) {
     record.set_continuity_price(overrides.continuity_price());
   } else {
     record.clear_continuity_price();
+  }
+  record.clear_tabled_load_mw();
+  if (record.has_opened_ns() && !record.has_load_mw()) {
+    if (const auto load = find_opening_load(node.get_state().tables, {record})) {
+      record.set_tabled_load_mw(static_cast<float>(load->mw));
+    }
   }
 }
 

@@ -70,6 +70,12 @@ bool is_valid(const stored::LogBatch& batch, std::size_t feeder_count) {
          has_valid_feeders(batch.records(), feeder_count, &wire::LogRecord::reporter);
 }
 
+bool is_valid(const stored::ArchivedOutages& archive, std::size_t feeder_count) {
+  return std::ranges::all_of(archive.outages(), [&](const stored::ArchivedOutage& outage) {
+    return outage.feeder() < feeder_count && stored::OutageCause_IsValid(outage.cause());
+  });
+}
+
 bool is_valid(const stored::AuditEntry& entry, std::size_t feeder_count) {
   return has_valid_feeders(entry.feeders(), feeder_count) &&
          has_valid_feeders(entry.refusal_feeders(), feeder_count);
@@ -161,6 +167,15 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
         return false;
       }
       (stream == Stream::log ? log : closings).apply_batch(batch);
+      outages.apply_batch(batch, log, closings);
+      return true;
+    }
+    case Stream::outages: {
+      stored::ArchivedOutages archive;
+      if (!parse_into(archive)) {
+        return false;
+      }
+      outages.apply_archive(archive);
       return true;
     }
     case Stream::audit:

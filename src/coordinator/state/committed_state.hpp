@@ -6,6 +6,7 @@
 
 #include "coordinator/state/event_log.hpp"
 #include "coordinator/state/load_history.hpp"
+#include "coordinator/state/outage_ledger.hpp"
 #include "coordinator/state/stored.pb.h"
 #include "coordinator/state/stream.hpp"
 #include "coordinator/state/table_archive.hpp"
@@ -15,7 +16,11 @@ namespace zomara {
 /// The parsed content of the store. Every coordinator holds a copy.
 struct CommittedState {
   explicit CommittedState(std::size_t count)
-      : feeder_count(count), log(count), closings(count), shadow_trip_times(count) {}
+      : feeder_count(count),
+        log(count),
+        closings(count),
+        outages(count),
+        shadow_trip_times(count) {}
 
   /// Applies the next record of `stream`. Returns false if `bytes` is not a valid record.
   bool apply_record(Stream stream, const std::string& bytes);
@@ -34,8 +39,9 @@ struct CommittedState {
   std::size_t feeder_count;
   stored::Settings settings;
   TableArchive tables;
-  EventLog log;                          ///< Of openings.
-  EventLog closings;                     ///< Each under the key of the opening that it ended.
+  EventLog log;       ///< Of openings.
+  EventLog closings;  ///< Each under the key of the opening that it ended.
+  OutageLedger outages;
   std::deque<stored::AuditEntry> audit;  ///< Oldest first.
   std::size_t audit_size_bytes = 0;
   stored::Rollback rollback;

@@ -112,6 +112,12 @@ std::size_t EventLog::count_batches_before(GridTime time) const {
          batch_times_.begin();
 }
 
+GridTime EventLog::get_time_limit(std::size_t batch_count, std::size_t entry_count) const {
+  return std::min(
+      batch_count < batch_times_.size() ? batch_times_[batch_count] + 1ns : GridTime::max(),
+      entry_count < entries_.size() ? entries_[entry_count].committed_time + 1ns : GridTime::max());
+}
+
 stored::LogCheckpoint EventLog::make_checkpoint(
     std::size_t batch_count, const std::function<bool(const wire::LogRecord&)>& is_needed) const {
   const std::uint64_t last_number = applied_batch_count_ - batch_times_.size() + batch_count;

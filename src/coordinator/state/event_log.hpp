@@ -51,6 +51,10 @@ class EventLog {
   /// Returns how many of the oldest batches were submitted before `time`.
   std::size_t count_batches_before(GridTime time) const;
 
+  /// Returns a time before which at most about `batch_count` batches were submitted, and
+  /// `entry_count` entries committed.
+  GridTime get_time_limit(std::size_t batch_count, std::size_t entry_count) const;
+
   /// Returns the checkpoint that replaces the oldest `batch_count` batches. It retains an entry if
   /// `is_needed`, or if an earlier opening of its breaker is retained or missing.
   stored::LogCheckpoint make_checkpoint(
@@ -81,6 +85,11 @@ class EventLog {
   /// Returns the count up to which every opening of `feeder` is committed.
   std::uint32_t get_contiguous_count(FeederId feeder) const {
     return contiguous_counts_[to_index(feeder)];
+  }
+
+  /// Returns the count up to which a trim has deleted the entries of `feeder`.
+  std::uint32_t get_trimmed_count(FeederId feeder) const {
+    return trimmed_counts_[to_index(feeder)];
   }
 
   /// Returns the operation count of the newest committed opening of `feeder`, or 0.

@@ -32,24 +32,16 @@ struct StreamPolicy {
 
 /// By `Stream`. A table adds at most one order, so the orders outlast the rows that refer to them.
 constexpr std::array<StreamPolicy, stream_count> policies = {{
-    {"settings", 1, unlimited, 100, 30},
-    {"order", 5'100, 16'000'000, 100, 3},
-    {"table", 5'000, unlimited, 500, 0},
-    {"rows", 5'000, 10'000'000, 500, 3},
-    {"pinned", 1'000, 16'000'000, 600, 6},
-    {"log", unlimited, unlimited, 100, 10},
-    {"audit", unlimited, unlimited, 500, 1},
-    {"switching", 1, unlimited, 1'000, 10},
-    {"acknowledgements", 1, unlimited, 1'000, 3},
-    {"inertia", 1, unlimited, 100, 0},
-    {"incident", 100, unlimited, 100'000, 0},
-    {"history", 7 * 24 * 60, 29'000'000, 20, 2},
-    {"pending", 1, unlimited, 1'000, 1},
-    {"rollback", 1, unlimited, 100, 0},
-    {"alarm_history", 2'000, unlimited, 1'000, 0},
-    {"shadow", 1'000, 64'000'000, 64'000, 0},
-    {"open_incident", 1, unlimited, 100'000, 0},
-    {"closings", unlimited, unlimited, 100, 10},
+    {"settings", 1, unlimited, 100, 30},           {"order", 5'100, 16'000'000, 100, 3},
+    {"table", 5'000, unlimited, 500, 0},           {"rows", 5'000, 10'000'000, 500, 3},
+    {"pinned", 1'000, 16'000'000, 600, 6},         {"log", unlimited, unlimited, 100, 10},
+    {"audit", unlimited, unlimited, 500, 1},       {"switching", 1, unlimited, 1'000, 10},
+    {"acknowledgements", 1, unlimited, 1'000, 3},  {"inertia", 1, unlimited, 100, 0},
+    {"incident", 100, unlimited, 100'000, 0},      {"history", 7 * 24 * 60, 29'000'000, 20, 2},
+    {"pending", 1, unlimited, 1'000, 1},           {"rollback", 1, unlimited, 100, 0},
+    {"alarm_history", 2'000, unlimited, 1'000, 0}, {"shadow", 1'000, 64'000'000, 64'000, 0},
+    {"open_incident", 1, unlimited, 100'000, 0},   {"closings", unlimited, unlimited, 100, 10},
+    {"outages", unlimited, unlimited, 100'000, 0},
 }};
 
 }  // namespace

@@ -32,9 +32,10 @@ enum class Stream : std::uint8_t {
   shadow_trips,
   open_incident,
   closings,
+  outages,
 };
 
-inline constexpr std::size_t stream_count = 18;
+inline constexpr std::size_t stream_count = 19;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

@@ -77,6 +77,18 @@ Json list_reservations(const Json& incident) {
   return notes;
 }
 
+/// An item without the key "breaker" is an open feeder.
+Json mark_lost_times(Json page) {
+  for (Json& item : page.at("items")) {
+    const bool is_open =
+        item.value("breaker", "open") == "open" || item["last_known_breaker"] == "open";
+    if (item["off_since_s"].is_null() && is_open) {
+      item["off_since_s"] = "missing";
+    }
+  }
+  return page;
+}
+
 double get_age_s(const Json& status, const Json& time) {
   return status.at("time_s").get<double>() - time.get<double>();
 }
@@ -172,11 +184,11 @@ std::string format_what_if(const Json& result) {
 
 std::string format_ranked_table(const Json& page) {
   return format_fields("Table version {version}\n", page) +
-         format_page(
-             page,
-             {"rank", "feeder", "substation", "continuity_price", "load_mw", "is_estimated",
-              "cumulative_mw", "state", "is_shadowed", "breaker", "relay_mode", "table_age_s"},
-             "No feeder matches.");
+         format_page(mark_lost_times(page),
+                     {"rank", "feeder", "substation", "continuity_price", "load_mw", "is_estimated",
+                      "cumulative_mw", "state", "is_shadowed", "breaker", "relay_mode",
+                      "table_age_s", "off_since_s"},
+                     "No feeder matches.");
 }
 
 std::string format_load_history(const Json& history) {
@@ -360,9 +372,10 @@ std::string format_restore(const Json& state) {
   text += format_program("\nRestore", state.at("restore"));
   text += format_program("\nManual shed", state.at("manual_shed"));
   text += format_program("\nOpening of dead feeders", state.value("dead_area_opening", Json()));
-  text +=
-      '\n' + format_page(state, {"feeder", "substation", "tariff", "load_mw", "cause", "exclusion"},
-                         "No feeder is open.");
+  text += '\n' + format_page(mark_lost_times(state),
+                             {"feeder", "substation", "tariff", "load_mw", "cause", "exclusion",
+                              "off_since_s"},
+                             "No feeder is open.");
   text += format_unconfirmed_feeders(state);
   if (std::ranges::any_of(state.at("items"),
                           [](const Json& item) { return item.at("exclusion") == "unobserved"; })) {

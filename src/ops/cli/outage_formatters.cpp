@@ -18,7 +18,48 @@ std::string format_schedule(const Json& outage) {
                      "");
 }
 
+std::string format_totals(const Json& rows, const std::string& key) {
+  return '\n' + format_table(rows,
+                             {key, "outage_count", "missing_time_count", "customer_minutes",
+                              "unserved_mwh", "saidi_minutes", "saifi", "compensation"},
+                             "");
+}
+
 }  // namespace
+
+std::string format_outage_report(const Json& report) {
+  const Json& total = report.at("total");
+  std::string pattern =
+      "Outages           {outage_count}, of which {ongoing_count} continue\n"
+      "Customer-minutes  {customer_minutes}\n"
+      "Unserved energy   {unserved_mwh} MWh\n"
+      "SAIDI             {saidi_minutes} min\n"
+      "SAIFI             {saifi}\n"
+      "Compensation      {compensation}\n";
+  pattern += total.at("missing_time_count") == 0
+                 ? ""
+                 : "MISSING: outages whose time was lost, and that add no minutes or energy: "
+                   "{missing_time_count}\n";
+  pattern +=
+      total.at("missing_load_count") == 0
+          ? ""
+          : "MISSING: outages whose load was lost, and that add no energy: {missing_load_count}\n";
+  std::string text =
+      format_fields("From {since_s} to {until_s}\n", report) + format_fields(pattern, total);
+  text +=
+      report.at("is_log_complete") ? "" : "PROVISIONAL: the event log is not confirmed complete.\n";
+  text += report.at("unaccounted_count") == 0
+              ? ""
+              : format_fields(
+                    "MISSING: openings that an earlier release archived: {unaccounted_count}\n",
+                    report);
+  if (!report.at("tariffs").empty()) {
+    text +=
+        format_totals(report.at("tariffs"), "tariff") + format_totals(report.at("causes"), "cause");
+  }
+  return report.at("periods").size() > 1 ? text + format_totals(report.at("periods"), "start_s")
+                                         : text;
+}
 
 std::string format_rotating_outage(const Json& outage) {
   const Json& plan = outage.at("plan");

@@ -15,10 +15,11 @@ constexpr std::size_t max_listed_count = 24;
 
 bool is_time_key(const std::string& key) {
   static const std::set<std::string> time_keys = {
-      "activation_s", "checked_s", "cleared_s", "closed_s",
-      "committed_s",  "created_s", "decided_s", "inhibited_until_s",
-      "onset_s",      "opened_s",  "raised_s",  "start_s",
-      "time_s",       "end_s"};
+      "activation_s", "checked_s", "cleared_s",   "closed_s",
+      "committed_s",  "created_s", "decided_s",   "inhibited_until_s",
+      "onset_s",      "opened_s",  "raised_s",    "start_s",
+      "time_s",       "end_s",     "off_since_s", "since_s",
+      "until_s"};
   return time_keys.contains(key);
 }
 
@@ -37,7 +38,10 @@ std::string format_number(const std::string& key, double value) {
   if (key.ends_with("_hz")) {
     return fmt::format("{:.3f}", value);
   }
-  if (key.ends_with("_mw")) {
+  if (key.ends_with("_mwh") || key == "saidi_minutes" || key == "saifi") {
+    return fmt::format("{:.4f}", value);
+  }
+  if (key.ends_with("_mw") || key == "compensation" || key == "customer_minutes") {
     return fmt::format("{:.2f}", value);
   }
   return key.ends_with("_s") ? fmt::format("{:.1f}", value) : fmt::to_string(value);

@@ -97,7 +97,7 @@ class ApiCluster {
   }
 
   /// The record is sent with the next summary.
-  void close_breaker(FeederId feeder) {
+  wire::LogRecord& close_breaker(FeederId feeder) {
     breakers[to_index(feeder)].is_open = false;
     wire::LogRecord& record = *unsent_log_.mutable_log_append()->add_records();
     record.set_feeder(to_index(feeder));
@@ -105,6 +105,7 @@ class ApiCluster {
     record.set_operation_count(breakers[to_index(feeder)].operation_count);
     record.mutable_closing()->set_cause(wire::CAUSE_EXTERNAL);
     record.mutable_closing()->set_closed_ns(to_nanoseconds(now.grid));
+    return record;
   }
 
   /// With `CAUSE_UNKNOWN` the record has nothing but its key. It is sent with the next summary.

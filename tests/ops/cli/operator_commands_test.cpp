@@ -60,22 +60,23 @@ TEST_F(OperatorCommands, EveryReadPrintsTextAndJson) {
   cluster.simulate_incident();
   cluster.advance_time(130s);
   run_zomara("tag F002 --note 'crew on the line'");
-  for (const auto& [command, text] :
-       std::map<std::string, std::string>{{"status", "3 open, 0 unknown"},
-                                          {"coverage", "G01"},
-                                          {"table --limit 2", "2 of 460 rows"},
-                                          {"table 'a&b c'", "No feeder matches."},
-                                          {"history f009", "2027-01-15T08:01:00.000Z"},
-                                          {"log --limit 1", "F003"},
-                                          {"incidents", "G14"},
-                                          {"incidents 1", "bound_mw"},
-                                          {"shed 20 --preview", "interruptible"},
-                                          {"alarms", "severity"},
-                                          {"audit", "Ana"},
-                                          {"settings", "No feeder has an override."},
-                                          {"restore", "tagged"},
-                                          {"tag", "crew on the line"},
-                                          {"field-check", "No field check"}}) {
+  for (const auto& [command, text] : std::map<std::string, std::string>{
+           {"status", "3 open, 0 unknown"},
+           {"coverage", "G01"},
+           {"table --limit 2", "2 of 460 rows"},
+           {"table 'a&b c'", "No feeder matches."},
+           {"history f009", "2027-01-15T08:01:00.000Z"},
+           {"log --limit 1", "F003"},
+           {"incidents", "G14"},
+           {"incidents 1", "bound_mw"},
+           {"shed 20 --preview", "interruptible"},
+           {"alarms", "severity"},
+           {"audit", "Ana"},
+           {"outages --since 07:00 --period hour", "3, of which 3 continue"},
+           {"settings", "No feeder has an override."},
+           {"restore", "tagged"},
+           {"tag", "crew on the line"},
+           {"field-check", "No field check"}}) {
     EXPECT_THAT(run_zomara(command), HasSubstr(text));
     EXPECT_TRUE(Json::accept(run_zomara(command + " --json"))) << command;
   }

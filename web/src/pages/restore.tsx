@@ -6,6 +6,7 @@ import { Badge } from "../components/badge";
 import type { Column } from "../components/data_table";
 import { CommandForm, NumberField, SelectField, FeedersField } from "../components/form";
 import { NameList } from "../components/name_list";
+import { OffSince } from "../components/off_since";
 import { PagedPanel } from "../components/paged_panel";
 import { Panel } from "../components/panel";
 import {
@@ -47,6 +48,7 @@ const columns: Column<Schemas["OpenFeeder"]>[] = [
   { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },
   { title: "MW", isNumeric: true, width: "9%", renderCell: (row) => formatNumber(row.load_mw, 2) },
   { title: "Cause", renderCell: (row) => row.cause },
+  { title: "Off since", width: "10em", renderCell: (row) => <OffSince timeS={row.off_since_s} /> },
   {
     title: "Stays open",
     width: "12em",

@@ -4,6 +4,7 @@ import { Badge, type Severity } from "../components/badge";
 import { BlockState } from "../components/block_state";
 import type { Column } from "../components/data_table";
 import { SelectField, TextField } from "../components/form";
+import { OffSince } from "../components/off_since";
 import { PagedPanel } from "../components/paged_panel";
 import { formatCount, formatNumber, formatTime } from "../format";
 import { LoadHistoryPanel } from "../panels/load_history";
@@ -84,6 +85,14 @@ function makeColumns(selectFeeder: (feeder: string) => void): Column<Row>[] {
     },
     { title: "State", renderCell: (row) => renderState(row.state) },
     { title: "Breaker", width: "9em", renderCell: renderBreaker },
+    {
+      title: "Off since",
+      width: "10em",
+      renderCell: (row) =>
+        (row.breaker === "open" || row.last_known_breaker === "open") && (
+          <OffSince timeS={row.off_since_s} />
+        ),
+    },
     { title: "Relay mode", width: "9em", renderCell: (row) => renderState(row.relay_mode) },
     {
       title: "Table age",
