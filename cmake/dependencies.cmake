@@ -3,6 +3,7 @@ find_package(PkgConfig REQUIRED)
 find_package(absl REQUIRED)
 find_package(Boost 1.74 REQUIRED)
 find_package(CLI11 REQUIRED)
+find_package(CURL REQUIRED)
 find_package(Eigen3 3.4 REQUIRED NO_MODULE)
 # A seed must give the same study on every processor. By default Eigen takes square roots of floats
 # with rsqrtps, whose result differs between vendors, and orders a product's sums by the cache size.

@@ -32,7 +32,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "Relay, concentrator, coordinator and store daemons, with a simulated plant.")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
-    "adduser, etcd-client (>= 3.4.23), etcd-server (>= 3.4.23), etcd-server (<< 3.6), tzdata")
+    "adduser, ca-certificates, etcd-client (>= 3.4.23), etcd-server (>= 3.4.23), etcd-server (<< 3.6), tzdata")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
                                        ${PROJECT_SOURCE_DIR}/packaging/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -17,6 +17,7 @@ import { WhatIfPage } from "./pages/what_if";
 import { UnitsPage } from "./pages/units";
 import { DataAge, StaleBanner } from "./panels/data_age";
 import { IslandsBanner } from "./panels/islands";
+import { SoundButton } from "./panels/sound";
 import { ShadowBanner, Summary } from "./panels/summary";
 import { usePoll } from "./polling";
 import { saveCoordinatorUrls, StatusContext, useSession, useStatus } from "./session";
@@ -97,6 +98,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
             ))}
           </nav>
           <DataAge />
+          <SoundButton />
           <span class="user muted">
             {account} ({data.status.access})
           </span>

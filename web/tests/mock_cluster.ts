@@ -101,6 +101,7 @@ export class MockCluster {
       is_log_complete: true,
       is_restoring: false,
       is_shedding: false,
+      audible_alarm_s: null,
       rotating_outage_status: "none",
       alarm_count: 0,
       unacknowledged_alarm_count: 0,

@@ -14,7 +14,8 @@ import {
   selectPage,
   signIn,
 } from "./browser";
-import { readStatus, type StandIn, startStandIn } from "./stand_in";
+import { readStatus, type StandIn, startStandIn, writeWebhookDeployment } from "./stand_in";
+import { type Delivery, startWebhookReceiver } from "./webhook_receiver";
 
 /** UTC+05:45 all year. */
 const TIME_ZONE = "Asia/Kathmandu";
@@ -77,6 +78,9 @@ async function checkRotation(page: Page, standIn: StandIn, groups: string[][]) {
   await expectOpenFeeders(standIn, groups[0]);
   await clickButton(page, "Suspend");
   await expectText(page.getByRole("banner"), "A rotating outage is suspended");
+  await expect
+    .poll(() => JSON.stringify(standIn.runCommand("alarm-history")))
+    .toContain("rotating_outage_halted");
   standIn.signalCoordinator(readStatus(standIn).leader!, "SIGKILL");
   await confirmCommand(page, "Resume");
   await expectNotice(page, "Accepted: Rotating outage: resume");
@@ -119,12 +123,63 @@ async function checkAccounting(page: Page, standIn: StandIn) {
   await saveScreenshot(page, "outages");
 }
 
+/** Keeps the number of running oscillators in the root element's `data-oscillators`. */
+function countTones(page: Page) {
+  return page.addInitScript(() => {
+    let count = 0;
+    for (const [name, change] of [
+      ["start", 1],
+      ["stop", -1],
+    ] as const) {
+      OscillatorNode.prototype[name] = function (this: OscillatorNode) {
+        document.documentElement.dataset.oscillators = String((count += change));
+        AudioScheduledSourceNode.prototype[name].call(this);
+      };
+    }
+  });
+}
+
+/** The shed has raised an alarm. */
+async function checkSound(page: Page) {
+  const readCount = () => page.locator("html").getAttribute("data-oscillators");
+  await expect.poll(readCount).toBe("2");
+  await clickButton(page, "Silence");
+  await expect.poll(readCount).toBe("0");
+}
+
+/** The alarm of the suspension was raised under one leader, and cleared under the next. */
+async function checkDeliveries(deliveries: Delivery[]) {
+  const listAccepted = () =>
+    deliveries
+      .filter(({ isAccepted }) => isAccepted)
+      .map(({ body }) => `${body.alarm} ${body.event}`);
+  await expect
+    .poll(listAccepted)
+    .toEqual(
+      expect.arrayContaining([
+        "load_shed raised",
+        "rotating_outage_halted raised",
+        "rotating_outage_halted cleared",
+      ]),
+    );
+  expect(deliveries.find(({ body }) => body.alarm === "load_shed")).toMatchObject({
+    authorization: "Bearer secret",
+    body: { feeders: [NAMED_FEEDER] },
+  });
+}
+
 test("runs a shortage on the real cluster through a failover", { timeout: 200_000 }, async () => {
   const page = await openPage({ timezoneId: TIME_ZONE, viewport: { width: 1200, height: 900 } });
-  const standIn = await startStandIn();
+  await countTones(page);
+  const webhook = await startWebhookReceiver();
+  const standIn = await startStandIn((directory) => writeWebhookDeployment(directory, webhook.url));
   await signIn(page, standIn.urls[0]!, standIn.token);
   await expectText(getGroup(page, "Relays armed"), "460 of 460");
   await checkNamedShed(page);
+  await checkSound(page);
   await checkRotation(page, standIn, await checkPlan(page, standIn));
   await checkAccounting(page, standIn);
+  await checkDeliveries(webhook.deliveries);
+  await clickButton(page, "Time zone");
+  await expectText(getPanel(page, "Outage accounting"), "From (UTC");
 });

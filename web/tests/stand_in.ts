@@ -71,14 +71,20 @@ export function writeTwoAreas(stateDirectory: string) {
   writeDeployment(stateDirectory, 50);
 }
 
-function writeDeployment(stateDirectory: string, nominalHz = 60) {
+/** Makes the built-in grid the stand-in's, with alarms posted to `url`. */
+export function writeWebhookDeployment(stateDirectory: string, url: string) {
+  cpSync(`${buildDirectory}/../data/zomara`, `${stateDirectory}/grid`, { recursive: true });
+  writeDeployment(stateDirectory, 50, `[webhook]\nurl = "${url}"\ntoken = "secret"\n`);
+}
+
+function writeDeployment(stateDirectory: string, nominalHz = 60, tables = "") {
   const gridDirectory = `${stateDirectory}/grid`;
   const servers = ["store", "coordinator", "concentrator"];
   const roles = JSON.stringify(["plant", "relay", ...servers, ...servers, ...servers]);
   const path = `${gridDirectory}/deployment.toml`;
   writeFileSync(
     path,
-    `grid = "."\nfault_injection = true\n[system]\nnominal_hz = ${nominalHz}\n` +
+    `grid = "."\nfault_injection = true\n[system]\nnominal_hz = ${nominalHz}\n${tables}` +
       `[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = 17400\nroles = ${roles}\n`,
   );
   execFileSync(program, ["init", path, "--output", `${stateDirectory}/zomara`]);

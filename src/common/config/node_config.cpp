@@ -130,6 +130,9 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   if (root.contains("iec104")) {
     config.iec104 = read_iec104_config(root.get_table("iec104"));
   }
+  if (root.contains("webhook")) {
+    config.webhook = read_webhook_config(root.get_table("webhook"), path);
+  }
   for (const TomlTable& table : root.get_tables("peer")) {
     config.peers.push_back(read_peer(table));
     table.reject_unknown_keys();
@@ -176,6 +179,9 @@ std::string format_node_config(const NodeConfig& config, const std::filesystem::
   text += format_system_options(config.options, WiringDefault::off);
   if (config.iec104) {
     text += format_iec104_config(*config.iec104);
+  }
+  if (config.webhook) {
+    text += format_webhook_config(*config.webhook);
   }
   for (const Account& account : config.accounts) {
     text += "\n[[account]]\n" + format_string_field("name", account.name) +

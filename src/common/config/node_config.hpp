@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/config/iec104_config.hpp"
+#include "common/config/webhook_config.hpp"
 #include "common/core/endpoint.hpp"
 #include "common/core/ids.hpp"
 #include "common/core/options.hpp"
@@ -80,9 +81,10 @@ struct NodeConfig {
   /// Always for coordinators and store members; for concentrators and the plant off loopback. The
   /// certificate names the host's address and 127.0.0.1, and is for both server and client use.
   std::optional<TlsFiles> tls;
-  std::vector<Account> accounts;       ///< For coordinators.
-  std::optional<Iec104Config> iec104;  ///< For coordinators.
-  std::string control_token;           ///< For the plant.
+  std::vector<Account> accounts;         ///< For coordinators.
+  std::optional<Iec104Config> iec104;    ///< For coordinators.
+  std::optional<WebhookConfig> webhook;  ///< For coordinators.
+  std::string control_token;             ///< For the plant.
 
   /// Later versions of the file, for `ConfigSubscription`. Null unless the node is a daemon.
   std::shared_ptr<ConfigUpdates> updates;

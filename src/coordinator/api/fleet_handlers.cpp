@@ -95,6 +95,17 @@ Json encode_table(const stored::TableRecord& record, GridTime now) {
           {"inertia_factor", round_value(header.inertia_factor())}};
 }
 
+/// Returns when the newest unacknowledged critical alarm or warning was raised, or the epoch.
+GridTime find_audible_alarm_time(const std::vector<Alarm>& alarms) {
+  GridTime time;
+  for (const Alarm& alarm : alarms) {
+    if (!alarm.is_acknowledged && alarm.severity != AlarmSeverity::advisory) {
+      time = std::max(time, alarm.raised_time);
+    }
+  }
+  return time;
+}
+
 Json encode_grid_feeder(const Grid& grid, const Feeder& feeder) {
   return {{"name", feeder.name},
           {"substation", grid[feeder.substation].name},
@@ -157,6 +168,7 @@ HttpResponse get_status(const ApiRequest& request) {
        {"is_shedding", switching.manual_shed().status() == wire::PROGRAM_RUNNING},
        {"rotating_outage_status", get_outage_status(switching.rotating_outage(), request.now.grid)},
        {"alarm_count", alarms.size()},
+       {"audible_alarm_s", encode_time(find_audible_alarm_time(alarms))},
        {"cleared_alarm_count", cleared_alarm_count},
        {"unacknowledged_alarm_count",
         std::count_if(alarms.begin(), alarms.end(),

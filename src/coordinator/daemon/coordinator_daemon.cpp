@@ -31,6 +31,7 @@
 #include "coordinator/daemon/slice_signer.hpp"
 #include "coordinator/node/coordinator.hpp"
 #include "coordinator/node/server_monitor.hpp"
+#include "coordinator/webhook/webhook_service.hpp"
 #include "store/etcd/client.hpp"
 #include "store/etcd/methods.hpp"
 
@@ -104,6 +105,9 @@ class CoordinatorDaemon {
       iec104_.emplace(config, coordinator_, api_,
                       std::bind_front(&CoordinatorDaemon::queue_request, this));
     }
+    if (config.webhook) {
+      webhook_.emplace(*config.webhook, coordinator_);
+    }
     for (WorkerThread* worker :
          {&model_worker_, &trip_worker_, &coverage_worker_, &request_worker_}) {
       worker->post_task([] { set_thread_priority(ThreadPriority::background); });
@@ -168,6 +172,9 @@ class CoordinatorDaemon {
       }
       if (iec104_) {
         iec104_->handle_timer(now, output_);
+      }
+      if (webhook_) {
+        webhook_->handle_timer(now);
       }
       const CoordinatorStatus status = coordinator_.get_status(now);
       forwarder_.set_leader(now.monotonic,
@@ -380,6 +387,7 @@ class CoordinatorDaemon {
   WorkerThread request_worker_;  ///< For slow reads.
   HttpServer http_server_;
   std::optional<Iec104Service> iec104_;
+  std::optional<WebhookService> webhook_;
 };
 
 }  // namespace

@@ -466,6 +466,9 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   add_grid_alarms(now.grid, node, alarms);
   add_shed_alarms(node, alarms);
   add_rotating_outage_alarms(now.grid, node, alarms);
+  if (!node.servers.webhook_alarm.empty()) {
+    alarms.push_back({webhook_alarm_id, warning, node.servers.webhook_alarm});
+  }
   if (node.fleet.is_current(now.grid)) {
     add_feeder_alarms(now.grid, node, alarms);
     add_fault_budget_alarm(

@@ -22,7 +22,6 @@ constexpr Duration merge_interval = 10s;
 /// A leader commits a change of a condition within this time.
 constexpr Duration max_commit_delay = 2s;
 constexpr std::size_t max_stored_feeder_count = 100;
-constexpr const char* startup_acknowledger = "(start-up)";
 
 std::string encode_bitmap(const std::vector<FeederId>& feeders) {
   std::vector<unsigned char> bytes(feeders.empty() ? 0 : to_index(feeders.back()) / CHAR_BIT + 1);

@@ -8,6 +8,9 @@
 
 namespace zomara {
 
+/// It acknowledges an alarm that clears while the nodes start.
+inline constexpr const char* startup_acknowledger = "(start-up)";
+
 Alarm decode_alarm(const stored::AlarmRecord& record);
 
 /// Returns true if the condition of `record` held for `feeder` when `record` was last written.

@@ -290,6 +290,10 @@ void Coordinator::advance_event_cursor(const std::string& master, GridTime write
   }
 }
 
+void Coordinator::propose_webhook_progress(stored::WebhookProgress progress) {
+  implementation_->node.webhook_progress = std::move(progress);
+}
+
 std::optional<GridTime> Coordinator::find_write_time() const {
   const StoreMirror& mirror = implementation_->node.replica.get_mirror();
   if (!mirror.is_caught_up() || mirror.is_store_empty()) {

@@ -73,6 +73,8 @@ class Coordinator {
   /// Optional: `master` has acknowledged the events of every write up to `write_time`.
   void advance_event_cursor(const std::string& master, GridTime write_time,
                             CoordinatorOutput& output);
+  /// Optional: this coordinator's next write as the leader includes `progress`.
+  void propose_webhook_progress(stored::WebhookProgress progress);
 
   const CoordinatorConfig& get_config() const;
   CoordinatorStatus get_status(Now now) const;

@@ -84,6 +84,9 @@ void add_deferred_records(GridTime now, Observations& node, WriteBatch& batch) {
   if (const auto trips = node.shadow_trips.list_uncommitted(state); trips.records_size() > 0) {
     batch.push_back({Stream::shadow_trips, trips.SerializeAsString()});
   }
+  if (const auto progress = std::exchange(node.webhook_progress, {})) {
+    batch.push_back({Stream::webhook, progress->SerializeAsString()});
+  }
   node.incidents.prepare_write(now, batch);
   if (const auto minute = state.load_history.summarize_next_minute(state.tables.rows, now)) {
     batch.push_back({Stream::load_history, minute->SerializeAsString()});

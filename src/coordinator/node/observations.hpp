@@ -98,7 +98,8 @@ struct Observations {
   CoverageMonitor coverage;
   IncidentRecorder incidents;
   TripRecorder trips;
-  std::optional<TripMeasurement> trip_measurement;  ///< The newest.
+  std::optional<TripMeasurement> trip_measurement;          ///< The newest.
+  std::optional<stored::WebhookProgress> webhook_progress;  ///< For the next write.
   ServerMonitor servers;
   AlarmMonitor alarms;
   CoordinatorCounters counters;

@@ -9,6 +9,8 @@
 
 namespace zomara {
 
+inline constexpr const char* webhook_alarm_id = "webhook_failing";
+
 /// Finds the redundant processes that have failed. Their failure changes nothing else that an
 /// operator sees, until the next one does.
 class ServerMonitor {
@@ -66,6 +68,7 @@ class ServerMonitor {
     return nodes;
   }
 
+  std::string webhook_alarm;   ///< The message of `webhook_alarm_id`, or empty while it is clear.
   bool is_store_full = false;  ///< etcd's NOSPACE alarm is active.
   // A sample clock that no other host shares may be far ahead, and would date tables in the future.
   bool may_lead = true;

@@ -191,6 +191,8 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return parse_into(alarms);
     case Stream::alarm_history:
       return parse_into(alarm_history);
+    case Stream::webhook:
+      return parse_into(webhook);
     case Stream::inertia:
       return parse_into(inertia.emplace());
     case Stream::incident:

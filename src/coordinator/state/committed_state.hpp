@@ -50,9 +50,10 @@ struct CommittedState {
   std::string switching;     ///< The serialized state of src/coordinator/switching.
   stored::AlarmList alarms;  ///< The newest occurrence of each.
   std::deque<stored::AlarmList> alarm_history;  ///< Earlier occurrences.
-  std::optional<stored::Inertia> inertia;       ///< Empty until a trip has been recorded.
-  std::deque<stored::Incident> incidents;       ///< Those that have ended, oldest first.
-  stored::Incident open_incident;  ///< The one in progress. Its id is 0 if there is none.
+  stored::WebhookProgress webhook;
+  std::optional<stored::Inertia> inertia;  ///< Empty until a trip has been recorded.
+  std::deque<stored::Incident> incidents;  ///< Those that have ended, oldest first.
+  stored::Incident open_incident;          ///< The one in progress. Its id is 0 if there is none.
   LoadHistory load_history;
   std::deque<stored::ShadowTrips> shadow_trips;  ///< Oldest first.
   std::vector<GridTime> shadow_trip_times;       ///< Of each feeder's newest shadow trip.

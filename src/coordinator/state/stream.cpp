@@ -41,7 +41,7 @@ constexpr std::array<StreamPolicy, stream_count> policies = {{
     {"pending", 1, unlimited, 1'000, 1},           {"rollback", 1, unlimited, 100, 0},
     {"alarm_history", 2'000, unlimited, 1'000, 0}, {"shadow", 1'000, 64'000'000, 64'000, 0},
     {"open_incident", 1, unlimited, 100'000, 0},   {"closings", unlimited, unlimited, 100, 10},
-    {"outages", unlimited, unlimited, 100'000, 0},
+    {"outages", unlimited, unlimited, 100'000, 0}, {"webhook", 1, unlimited, 1'000, 0},
 }};
 
 }  // namespace

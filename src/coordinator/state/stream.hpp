@@ -33,9 +33,10 @@ enum class Stream : std::uint8_t {
   open_incident,
   closings,
   outages,
+  webhook,
 };
 
-inline constexpr std::size_t stream_count = 19;
+inline constexpr std::size_t stream_count = 20;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

@@ -9,7 +9,7 @@
 namespace zomara::cli {
 
 Json split_name_lists(ApiClient& client, const std::string& key, const Json& arguments) {
-  const char* field = key == "substations" ? "substation" : key == "tariffs" ? "tariff" : "name";
+  const char* field = key == "tariffs" ? "tariff" : "name";
   Json items;
   const auto is_name = [&](const std::string& text) {
     if (items.is_null()) {

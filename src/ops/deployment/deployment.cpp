@@ -73,6 +73,9 @@ class DeploymentReader {
       read_host(table);
     }
     read_accounts();
+    if (root_.contains("webhook")) {
+      deployment_.webhook = read_webhook_config(root_.get_table("webhook"), path_);
+    }
     const TomlTable iec104_table = root_.get_table("iec104");
     root_.reject_unknown_keys();
     check_server_counts();

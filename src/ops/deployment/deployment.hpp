@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/config/webhook_config.hpp"
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
 #include "common/protocol/account.hpp"
@@ -58,6 +59,7 @@ struct Deployment {
   std::vector<AccountPlan> accounts = {{default_operator_name, Access::operator_role},
                                        {"viewer", Access::viewer}};
   std::optional<Iec104Plan> iec104;
+  std::optional<WebhookConfig> webhook;
 
   std::uint32_t count_nodes(Role role) const;
   const HostPlan* find_host(std::string_view name) const;

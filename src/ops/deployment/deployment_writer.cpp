@@ -247,6 +247,7 @@ class DeploymentWriter {
       for (const auto& [name, role] : deployment_.accounts) {
         config.accounts.push_back(make_account(name, role, secrets_.tokens.at(name)));
       }
+      config.webhook = deployment_.webhook;
       if (deployment_.iec104) {
         config.iec104 = deployment_.iec104->make_config(node, secrets_.tokens);
       }

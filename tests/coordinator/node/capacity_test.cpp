@@ -91,6 +91,9 @@ TEST_F(Capacity, FullLogLeavesOpeningsUnacknowledgedUntilATrim) {
   ASSERT_EQ(trim_records(), "");
   run_for(1s);
   EXPECT_FALSE(acknowledgements.empty());
+  // As `zomara archive` does. Each trim deletes about 20,000 entries.
+  for (int count = 0; count < 10 && trim_records().empty(); ++count) {
+  }
   EXPECT_EQ(get_log().get_entries().size(), 1);
   EXPECT_FALSE(has_alarm("records_full"));
 }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/node/coordinator.hpp"
+#include "coordinator/webhook/alarm_events.hpp"
+
+namespace zomara {
+
+/// Decides which alarm event to post next, without I/O. The leader sends each committed event at
+/// least once, oldest first, and commits its progress.
+class Notifier {
+ public:
+  /// `coordinator` must outlive it.
+  Notifier(Coordinator& coordinator, AlarmSeverity min_severity)
+      : coordinator_(coordinator), min_severity_(min_severity) {}
+
+  /// Returns a body to post, if one is due. No other follows before `handle_result`.
+  std::optional<std::string> take_request(Now now);
+
+  /// `error` is empty if the receiver has accepted the body.
+  void handle_result(Now now, const std::string& error);
+
+ private:
+  std::optional<AlarmEvent> find_committed_event(GridTime now);
+  std::optional<AlarmEvent> find_leaderless_event() const;
+
+  Coordinator& coordinator_;
+  AlarmSeverity min_severity_;
+  stored::WebhookProgress progress_;
+  std::optional<AlarmEvent> event_in_flight_;
+  bool is_event_committed_ = false;
+  /// The ids of the alarms that were sent since this coordinator last knew a leader.
+  std::set<std::string> leaderless_alarms_;
+  std::optional<MonotonicTime> leaderless_deadline_;
+  MonotonicTime next_attempt_time_;
+  int failure_count_ = 0;
+};
+
+}  // namespace zomara
