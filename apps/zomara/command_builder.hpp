@@ -108,6 +108,11 @@ class CommandBuilder {
     return option;
   }
 
+  /// `Session::run_command` adds it to the body.
+  void add_note() {
+    command.add_option("--note", arguments->session.note, "The reason, for the audit trail");
+  }
+
   void add_limit() {
     command.add_option("--limit", arguments->limit, "The most rows to show; 0 shows all")
         ->check(CLI::Range(0, 1'000'000'000))

@@ -18,6 +18,7 @@ bool change_shadow_mode(Session& session, Json selection, bool is_shadowed) {
 void install_shadow(CLI::App& app, int& exit_code) {
   CommandBuilder builder(app, "shadow", "Show the feeders in shadow mode, or put feeders in it",
                          CommandKind::write);
+  builder.add_note();
   add_feeder_selection(builder, "The feeders whose relays must command nothing");
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
     if (!arguments.body.empty()) {
@@ -31,6 +32,7 @@ void install_shadow(CLI::App& app, int& exit_code) {
 void install_arm(CLI::App& app, int& exit_code) {
   CommandBuilder builder(app, "arm", "End shadow mode, so that feeders can be shed",
                          CommandKind::write);
+  builder.add_note();
   add_feeder_selection(builder, "The feeders to arm");
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
     if (arguments.body.empty()) {
@@ -53,6 +55,7 @@ void install_lines(CLI::App& app, int& exit_code) {
                          CommandKind::write);
   CLI::Option* lines =
       builder.add_feeders("lines", "lines", "The lines to mark")->type_name("LINE");
+  builder.add_note();
   builder.add_constant("--out-of-service", "is_out_of_service", true, "Add the mark")->needs(lines);
   builder.add_constant("--in-service", "is_out_of_service", false, "Remove the mark")
       ->needs(lines)
@@ -75,6 +78,7 @@ void install_units(CLI::App& app, int& exit_code) {
                          CommandKind::write);
   CLI::Option* units =
       builder.add_feeders("units", "units", "The units to arm or disarm")->type_name("UNIT");
+  builder.add_note();
   builder.add_constant("--arm", "is_armed", true, "Let the system command them")->needs(units);
   builder.add_constant("--disarm", "is_armed", false, "Give them no new command")
       ->needs(units)

@@ -153,6 +153,7 @@ void install_settings(CLI::App& app, int& exit_code) {
       .add_field<double>("--inhibit", "inhibit_duration_s",
                          "Do not shed them for this many seconds; 0 removes the inhibit")
       ->needs(feeders);
+  builder.add_note();
   builder.add_constant("--rotate", "should_rotate", true, "Rotate the feeders of each price once");
   builder.add_field<double>("--rotation-period", "rotation_period_s",
                             "Seconds between automatic rotations; 0 turns them off");
@@ -170,6 +171,24 @@ void install_settings(CLI::App& app, int& exit_code) {
       return session.run_command("/settings", arguments.body);
     }
     session.print_response(session.get_client().get_pages("/settings"), format_settings);
+    return true;
+  });
+}
+
+void install_proposals(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "proposals",
+                         "Show, approve or reject the changes that await approval",
+                         CommandKind::write);
+  builder.add_field<std::uint64_t>("--approve", "approve", "The id of a proposal");
+  builder.add_field<std::uint64_t>("--reject", "reject", "The id of a proposal")
+      ->excludes("--approve");
+  builder.add_note();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (!arguments.body.empty()) {
+      return session.run_command("/proposals/" + arguments.body.front().dump() + "/decision",
+                                 {{"is_approved", arguments.body.contains("approve")}});
+    }
+    session.print_response(session.get_client().get_json("/proposals"), format_proposals);
     return true;
   });
 }
@@ -326,8 +345,8 @@ void install_operator_commands(CLI::App& app, int& exit_code) {
   for (const CommandInstaller install :
        {install_status, install_islands, install_coverage, install_what_if, install_table,
         install_history, install_log, install_incidents, install_alarms, install_settings,
-        install_shed, install_restore, install_open_dead, install_abort, install_tag,
-        install_field_check, install_archive}) {
+        install_proposals, install_shed, install_restore, install_open_dead, install_abort,
+        install_tag, install_field_check, install_archive}) {
     install(app, exit_code);
   }
   install_listing(app, exit_code, "alarm-history", "/alarms/history",

@@ -23,7 +23,7 @@ export interface SentCommand extends PendingCommand {
 }
 
 interface Outcome {
-  state: "Accepted" | "Refused" | "Outcome unknown";
+  state: "Accepted" | "Refused" | "Awaiting approval" | "Outcome unknown";
   message: string;
   feeders?: string[];
 }
@@ -35,7 +35,8 @@ function makeUnknownOutcome(cause: string): Outcome {
   };
 }
 
-function decodeOutcome({ accepted, message, feeders }: Schemas["CommandOutcome"]): Outcome {
+function decodeOutcome({ accepted, reason, message, feeders }: Schemas["CommandOutcome"]): Outcome {
+  if (reason === "awaiting_approval") return { state: "Awaiting approval", message, feeders };
   return { state: accepted ? "Accepted" : "Refused", message, feeders };
 }
 

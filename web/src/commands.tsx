@@ -8,6 +8,7 @@ import {
   removePendingCommand,
   savePendingCommand,
 } from "./pending_commands";
+import { MAX_NOTE_BYTES } from "./form_values";
 import { useRequiredContext, useSession } from "./session";
 
 export interface Command {
@@ -23,6 +24,8 @@ export interface Command {
   repeatedCommand?: PendingCommand;
 }
 
+const NOTED_PATHS = /^\/(settings|shadow|proposals)/;
+
 const CommandContext = createContext<((command: Command) => void) | undefined>(undefined);
 
 /** Returns a function that confirms a command, sends it and shows its outcome. */
@@ -33,19 +36,34 @@ function ConfirmationDialog({
   onClose,
 }: {
   command: Command;
-  onClose: (isConfirmed: boolean) => void;
+  onClose: (isConfirmed: boolean, note?: string) => void;
 }) {
   const dialog = useRef<HTMLDialogElement>(null);
+  const { role } = useSession();
+  const noteInput = useRef<HTMLInputElement>(null);
   useLayoutEffect(() => dialog.current?.showModal(), []);
   return (
     <dialog
       ref={dialog}
       aria-label={command.title}
-      onClose={(event) => onClose(event.currentTarget.returnValue === "confirm")}
+      onClose={(event) =>
+        onClose(event.currentTarget.returnValue === "confirm", noteInput.current?.value.trim())
+      }
     >
       <form method="dialog">
         <h2>{command.title}</h2>
         {command.confirmation}
+        {NOTED_PATHS.test(command.path) && (
+          <label class="field">
+            Reason, for the audit trail
+            <input
+              ref={noteInput}
+              autocomplete="off"
+              maxLength={MAX_NOTE_BYTES}
+              required={role === "engineer"}
+            />
+          </label>
+        )}
         <div class="controls">
           <button autofocus formNoValidate>
             Cancel
@@ -96,8 +114,11 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
     [account],
   );
 
-  function closeDialog(isConfirmed: boolean) {
-    if (isConfirmed && unconfirmed) submitCommand({ ...unconfirmed, confirmation: undefined });
+  function closeDialog(isConfirmed: boolean, note?: string) {
+    if (isConfirmed && unconfirmed) {
+      const body = note ? { ...unconfirmed.body, note } : unconfirmed.body;
+      submitCommand({ ...unconfirmed, body, confirmation: undefined });
+    }
     setUnconfirmed(undefined);
   }
 

@@ -1,6 +1,6 @@
 import { formatCount } from "./format";
 
-const MAX_NOTE_BYTES = 200;
+export const MAX_NOTE_BYTES = 200;
 
 /** The trimmed values of a form's fields. An empty field is absent. */
 export type FormValues = Partial<Record<string, string>>;

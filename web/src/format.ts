@@ -56,6 +56,19 @@ export function formatNames(
   return listed.join(", ") + (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
 }
 
+export function formatChanges(changes: Schemas["ValueChange"][], maxNameCount?: number) {
+  return changes
+    .map(({ setting, old_value, new_value, feeders }) =>
+      [
+        `${formatIdentifier(setting)} ${old_value} → ${new_value}`,
+        formatNames(feeders, feeders.length, maxNameCount),
+      ]
+        .filter(Boolean)
+        .join(" for "),
+    )
+    .join("; ");
+}
+
 export function formatReason({ reason }: Pick<Schemas["LogEntry"], "reason">) {
   if (!reason) return "–";
   const formatLoad = (label: string, mw: number | null) =>

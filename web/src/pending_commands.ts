@@ -33,7 +33,7 @@ export function findRepeatedCommand(
 ) {
   // The feeders of a preview change once the first command has acted.
   const encodeCommand = ({ path, body }: typeof command) =>
-    JSON.stringify([path, { ...body, previewed_feeders: undefined }]);
+    JSON.stringify([path, { ...body, previewed_feeders: undefined, note: undefined }]);
   if (!CUMULATIVE_PATHS.includes(command.path)) return undefined;
   return loadPendingCommands(account).find(
     (pending) =>

@@ -1,13 +1,15 @@
 import { type Context, createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { ApiClient } from "./api/client";
-import type { Grid } from "./api/types";
+import type { Grid, Status } from "./api/types";
 import { addViewTime, type TimedStatus } from "./time";
+
+export type Role = Status["access"];
 
 export interface Session {
   client: ApiClient;
   account: string;
-  canOperate: boolean;
+  role: Role;
   grid: Grid;
   initialStatus: TimedStatus;
   /** The coordinators at the first sign-in since the page loaded. */
@@ -18,6 +20,9 @@ let initialCoordinatorUrls: string[] | undefined;
 
 export const SessionContext = createContext<Session | undefined>(undefined);
 export const StatusContext = createContext<TimedStatus | undefined>(undefined);
+
+/** The roles that may send the commands of a part of the page. */
+export const CommandRolesContext = createContext<Role[]>(["operator"]);
 
 export function useRequiredContext<Value>(context: Context<Value | undefined>) {
   const value = useContext(context);
@@ -40,7 +45,7 @@ export async function openSession(token: string): Promise<Session> {
   return {
     client,
     account: initialStatus.status.account,
-    canOperate: initialStatus.status.access === "operator",
+    role: initialStatus.status.access,
     grid,
     initialStatus,
     initialCoordinatorUrls,

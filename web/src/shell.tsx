@@ -20,10 +20,20 @@ import { IslandsBanner } from "./panels/islands";
 import { SoundButton } from "./panels/sound";
 import { ShadowBanner, Summary } from "./panels/summary";
 import { usePoll } from "./polling";
-import { saveCoordinatorUrls, StatusContext, useSession, useStatus } from "./session";
+import {
+  CommandRolesContext,
+  type Role,
+  saveCoordinatorUrls,
+  StatusContext,
+  useSession,
+  useStatus,
+} from "./session";
 import { addViewTime, type TimedStatus } from "./time";
 
 const STATUS_PERIOD_MS = 200;
+const SETTINGS_PAGES = ["#settings", "#shadow", "#units"];
+const OPERATOR_ROLES: Role[] = ["operator"];
+const SETTINGS_ROLES: Role[] = ["operator", "engineer"];
 
 const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearchParams }>]>([
   ["#overview", ["Overview", OverviewPage]],
@@ -90,13 +100,6 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
       <header class="top">
         <div class="toolbar">
           <h1>Zomara</h1>
-          <nav>
-            {[...pages].map(([path, [title]]) => (
-              <a key={path} href={path} aria-current={path === route.path ? "page" : undefined}>
-                {title}
-              </a>
-            ))}
-          </nav>
           <DataAge />
           <SoundButton />
           <span class="user muted">
@@ -104,6 +107,13 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
           </span>
           <button onClick={onSignOut}>Sign out</button>
         </div>
+        <nav>
+          {[...pages].map(([path, [title]]) => (
+            <a key={path} href={path} aria-current={path === route.path ? "page" : undefined}>
+              {title}
+            </a>
+          ))}
+        </nav>
         <StaleBanner error={error} />
         <ReloadBanner />
         <ShadowBanner />
@@ -111,7 +121,11 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
         <RotatingOutageBanner />
         <Summary />
       </header>
-      {route.page}
+      <CommandRolesContext.Provider
+        value={SETTINGS_PAGES.includes(route.path) ? SETTINGS_ROLES : OPERATOR_ROLES}
+      >
+        {route.page}
+      </CommandRolesContext.Provider>
     </StatusContext.Provider>
   );
 }

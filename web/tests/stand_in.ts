@@ -71,6 +71,18 @@ export function writeTwoAreas(stateDirectory: string) {
   writeDeployment(stateDirectory, 50);
 }
 
+/** Makes the small island the stand-in's grid, with one account for each of `roles`, named after it. */
+export function writeAccounts(stateDirectory: string, roles: string[]) {
+  cpSync(`${buildDirectory}/../examples/small-island`, `${stateDirectory}/grid`, {
+    recursive: true,
+  });
+  writeDeployment(
+    stateDirectory,
+    60,
+    roles.map((role) => `[[account]]\nname = "${role}"\nrole = "${role}"\n`).join(""),
+  );
+}
+
 /** Makes the built-in grid the stand-in's, with alarms posted to `url`. */
 export function writeWebhookDeployment(stateDirectory: string, url: string) {
   cpSync(`${buildDirectory}/../data/zomara`, `${stateDirectory}/grid`, { recursive: true });
@@ -113,6 +125,7 @@ export async function startStandIn(writeFiles?: (stateDirectory: string) => void
   return {
     urls: output.match(/Console: (.*)/)![1]!.split(" or "),
     token: output.match(/Operator token: (.*)/)![1]!,
+    getAccountPath: (name: string) => `${directory}/zomara/client/${name}.toml`,
     runCommand: (...commandArguments: string[]) =>
       JSON.parse(execFileSync(program, [...commandArguments, "--json"], { env, encoding: "utf8" })),
     /** Fails every later write of the relay, as a full disk does. */

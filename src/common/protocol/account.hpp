@@ -9,15 +9,17 @@
 namespace zomara {
 
 /// An account's role, and the role that an API route requires.
-enum class Access : std::uint8_t { viewer, operator_role, scada, anonymous };
+enum class Access : std::uint8_t { viewer, operator_role, scada, engineer, approver, anonymous };
 
 /// Indexed by `Access`. No account is anonymous.
-inline constexpr std::array<std::string_view, 3> account_role_names = {"viewer", "operator",
-                                                                       "scada"};
+inline constexpr std::array<std::string_view, 5> account_role_names = {
+    "viewer", "operator", "scada", "engineer", "approver"};
 
+/// Change control can deny an operator what a route for engineers grants here.
 constexpr bool grants_access(Access role, Access required) {
   return required == Access::anonymous || role == required ||
-         (role == Access::operator_role && required == Access::viewer);
+         (required == Access::viewer && role != Access::scada && role != Access::anonymous) ||
+         (required == Access::engineer && role == Access::operator_role);
 }
 
 /// A person or a system that uses the API. Only its holder has the token.

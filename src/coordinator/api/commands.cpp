@@ -26,6 +26,13 @@ OperatorCommand finish_command(RequestBody& body, decltype(OperatorCommand::acti
   return command;
 }
 
+OperatorCommand finish_change(RequestBody& body, decltype(OperatorCommand::action) action) {
+  std::string note = body.take_text("note", max_note_size).value_or("");
+  OperatorCommand command = finish_command(body, std::move(action));
+  command.note = std::move(note);
+  return command;
+}
+
 std::optional<double> take_mw(RequestBody& body) {
   const std::optional<double> mw = body.take_number("mw");
   if (mw && *mw <= 0) {
@@ -97,12 +104,19 @@ OperatorCommand parse_acknowledgement(const ApiRequest& request) {
 
 OperatorCommand parse_settings(const ApiRequest& request) {
   RequestBody body(request);
-  return finish_command(body, take_settings_change(body, request.grid));
+  return finish_change(body, take_settings_change(body, request.grid));
+}
+
+OperatorCommand parse_approval(const ApiRequest& request) {
+  RequestBody body(request);
+  return finish_change(body, ApprovalCommand{request.find_integer("id").value_or(0),
+                                             *body.take_boolean(body.require_key("is_approved"))});
 }
 
 SettingsChange parse_preview(const ApiRequest& request) {
   RequestBody body(request);
   SettingsChange change = take_settings_change(body, request.grid);
+  body.take_text("note", max_note_size);
   body.reject_unknown_keys();
   return change;
 }
@@ -207,7 +221,7 @@ OperatorCommand parse_shadow_mode(const ApiRequest& request) {
   for (std::size_t index = 0; is_whole_fleet && index < request.grid.feeders.size(); ++index) {
     command.feeders.push_back(to_id<FeederId>(index));
   }
-  return finish_command(body, std::move(command));
+  return finish_change(body, std::move(command));
 }
 
 OperatorCommand parse_line_marks(const ApiRequest& request) {
@@ -217,7 +231,7 @@ OperatorCommand parse_line_marks(const ApiRequest& request) {
   if (command.lines.empty()) {
     throw InputError("lines must name at least one line");
   }
-  return finish_command(body, std::move(command));
+  return finish_change(body, std::move(command));
 }
 
 HttpResponse make_command_response(const CommandResult& result, const Coordinator& coordinator,

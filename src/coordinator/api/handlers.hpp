@@ -94,6 +94,7 @@ HttpResponse get_metrics(const ApiRequest& request);
 // commands.cpp
 OperatorCommand parse_acknowledgement(const ApiRequest& request);
 OperatorCommand parse_settings(const ApiRequest& request);
+OperatorCommand parse_approval(const ApiRequest& request);
 OperatorCommand parse_restore(const ApiRequest& request);
 OperatorCommand parse_dead_area(const ApiRequest& request);
 OperatorCommand parse_manual_shed(const ApiRequest& request);

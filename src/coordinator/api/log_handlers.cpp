@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/api/change_control.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/incident_description.hpp"
 #include "coordinator/api/json.hpp"
@@ -175,6 +176,8 @@ HttpResponse list_audit_entries(const ApiRequest& request) {
             {"request_id", entry.request_id()},
             {"operator", entry.operator_name()},
             {"description", entry.description()},
+            {"note", entry.note()},
+            {"changes", encode_changes(request.grid, entry)},
             {"accepted", entry.is_accepted()},
             {"reason", encode_if(!entry.is_accepted(), entry.reason())},
             {"message", entry.message()},

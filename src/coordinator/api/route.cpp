@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "common/core/error.hpp"
+#include "coordinator/api/change_control.hpp"
 #include "coordinator/api/coverage_handlers.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/report_handlers.hpp"
@@ -56,11 +57,9 @@ Route make_report(const std::string& path, HttpResponse (*handler)(const ApiRequ
   return route;
 }
 
-Route make_command(const std::string& path, OperatorCommand (*parser)(const ApiRequest&)) {
-  return {.method = "POST",
-          .path = "/api/v1" + path,
-          .access = Access::operator_role,
-          .parse_command = parser};
+Route make_command(const std::string& path, OperatorCommand (*parser)(const ApiRequest&),
+                   Access access = Access::operator_role) {
+  return {.method = "POST", .path = "/api/v1" + path, .access = access, .parse_command = parser};
 }
 
 HttpResponse get_openapi(const ApiRequest& /*request*/) {
@@ -154,8 +153,10 @@ std::vector<Route> make_api_routes() {
       make_read("/alarms/history", api::list_alarm_history, {"order", "offset", "limit"}),
       make_command("/alarms/{id}/acknowledgement", api::parse_acknowledgement),
       make_read("/settings", api::get_settings, {"offset", "limit"}),
-      make_command("/settings", api::parse_settings),
+      make_command("/settings", api::parse_settings, Access::engineer),
       make_preview("/settings/preview", api::get_preview),
+      make_read("/proposals", api::list_proposals),
+      make_command("/proposals/{id}/decision", api::parse_approval, Access::approver),
       make_read("/restore", api::get_restore, {"island", "feeder_limit", "offset", "limit"}),
       make_command("/restore", api::parse_restore),
       make_command("/open-dead", api::parse_dead_area),
@@ -175,11 +176,11 @@ std::vector<Route> make_api_routes() {
       make_read("/field-checks", api::list_field_checks),
       make_command("/field-checks", api::parse_field_check),
       make_read("/shadow", api::get_shadow_mode, {"feeder_limit"}),
-      make_command("/shadow", api::parse_shadow_mode),
+      make_command("/shadow", api::parse_shadow_mode, Access::engineer),
       make_read("/shadow/trips", api::list_shadow_trips, {"order", "offset", "limit"}),
       make_read("/units", api::list_controlled_units),
       make_read("/lines", api::list_lines),
-      make_command("/lines", api::parse_line_marks),
+      make_command("/lines", api::parse_line_marks, Access::engineer),
       {.method = "POST",
        .path = "/api/v1/telemetry",
        .access = Access::scada,

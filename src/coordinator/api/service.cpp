@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/core/error.hpp"
+#include "coordinator/api/change_control.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/api/target.hpp"
@@ -40,7 +41,9 @@ void authorize_request(const Route& route, Access access) {
       ? ApiError(401, "unauthorized", "The request needs a valid bearer token.")
       : ApiError(403, "forbidden",
                  fmt::format("This needs an account with the {} role.",
-                             account_role_names.at(to_index(route.access))));
+                             route.access == Access::engineer
+                                 ? "operator or engineer"
+                                 : account_role_names.at(to_index(route.access))));
 }
 
 void validate_query(const Route& route, const Parameters& query) {
@@ -240,6 +243,7 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
     }
     OperatorCommand command = route.parse_command(routed);
     command.operator_name = account.name;
+    api::apply_change_control(settings_.accounts, account.role, command);
     pending_commands_.push_back(
         {id, command.request_id, command, {account.name, request.target, request.body}});
     return std::nullopt;

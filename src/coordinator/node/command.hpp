@@ -57,15 +57,23 @@ struct LineCommand {
   bool is_out_of_service = true;
 };
 
+/// Approves a proposed change, or discards it.
+struct ApprovalCommand {
+  std::uint64_t proposal_id = 0;
+  bool is_approved = false;
+};
+
 struct OperatorCommand {
   /// Chosen by the client. Repeating a request id returns the first outcome and changes nothing.
   std::string request_id;
   std::string operator_name;
   std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand, TrimCommand, ShadowCommand,
-               LineCommand>
+               LineCommand, ApprovalCommand>
       action;
   /// When the client first sent it. Without one, it counts as issued when it is executed.
   std::optional<GridTime> issue_time;
+  std::string note;             ///< The reason for a change.
+  bool needs_approval = false;  ///< The change is stored as a proposal.
 };
 
 enum class CommandStatus : std::uint8_t {

@@ -66,6 +66,11 @@ struct DescriptionVisitor {
             command.lines};
   }
 
+  Description operator()(const ApprovalCommand& command) const {
+    return {fmt::format("{} proposal {}", command.is_approved ? "Approve" : "Reject",
+                        command.proposal_id)};
+  }
+
   Description operator()(const TrimCommand& command) const {
     return {"Trim the log and the audit trail before " + format_utc(command.before)};
   }
@@ -203,6 +208,7 @@ stored::AuditEntry describe_command(const Grid& grid, const OperatorCommand& com
   entry.set_kind(description.kind);
   entry.set_has_system_setting(description.has_system_setting);
   entry.mutable_lines()->Assign(description.lines.begin(), description.lines.end());
+  entry.set_note(command.note);
   entry.set_description(description.text);
   for (const FeederId feeder : description.feeders) {
     if (to_index(feeder) < grid.feeders.size()) {

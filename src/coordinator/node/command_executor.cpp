@@ -9,6 +9,8 @@
 #include "coordinator/node/capacity.hpp"
 #include "coordinator/node/command_description.hpp"
 #include "coordinator/node/command_order.hpp"
+#include "coordinator/node/proposals.hpp"
+#include "coordinator/node/setting_changes.hpp"
 #include "coordinator/node/settings.hpp"
 #include "coordinator/switching/program.hpp"
 #include "coordinator/switching/switching.hpp"
@@ -53,13 +55,79 @@ struct ActionVisitor {
   const std::string& operator_name;
   GridTime now;
   CommandEffect& effect;
+  std::uint64_t approved_id = 0;  ///< The proposal that the action comes from.
+
+  void change_settings(stored::Settings settings) const {
+    record_setting_changes(*node.config.grid, node.config.options, node.get_state().settings,
+                           settings, effect.outcome);
+    remove_proposals(now, settings, approved_id);
+    effect.records.push_back({Stream::settings, settings.SerializeAsString()});
+  }
+
+  /// Replaces the effect of the accepted change `action` with a proposal.
+  void propose_change(const CommandAction& action) const {
+    stored::Settings settings = node.get_state().settings;
+    remove_proposals(now, settings);
+    effect.records.clear();
+    if (settings.proposals_size() >= max_proposal_count) {
+      set_outcome(effect.outcome, "too_many_proposals",
+                  fmt::format("{} changes already await approval.", max_proposal_count));
+    } else {
+      set_outcome(
+          effect.outcome, "awaiting_approval",
+          fmt::format(
+              "This is proposal {}. It takes effect if an approver approves it within {} h.",
+              add_proposal(action, effect.outcome, settings), proposal_lifetime / 1h));
+      effect.records.push_back({Stream::settings, settings.SerializeAsString()});
+    }
+    effect.outcome.clear_changes();
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion): a proposal is never an approval.
+  void operator()(const ApprovalCommand& command) const {
+    const stored::Settings& settings = node.get_state().settings;
+    const auto proposal =
+        std::ranges::find(settings.proposals(), command.proposal_id, &stored::Proposal::id);
+    if (proposal == settings.proposals().end() || get_expiry_time(*proposal) <= now) {
+      return set_outcome(effect.outcome, "unknown_proposal",
+                         fmt::format("Proposal {} does not await approval.", command.proposal_id));
+    }
+    const stored::AuditEntry& proposed = proposal->entry();
+    const ActionVisitor visitor{node, operator_name, now, effect, proposal->id()};
+    *effect.outcome.mutable_feeders() = proposed.feeders();
+    if (!command.is_approved) {
+      set_outcome(effect.outcome, "",
+                  fmt::format("Rejected the proposal of {}: {}.", proposed.operator_name(),
+                              proposed.description()));
+      return visitor.change_settings(settings);
+    }
+    if (proposed.operator_name() == operator_name) {
+      return set_outcome(effect.outcome, "own_proposal",
+                         "Another account must approve this proposal.");
+    }
+    std::visit(visitor, decode_proposal(*proposal));
+    if (!effect.outcome.is_accepted()) {
+      return;
+    }
+    if (!have_same_old_values(proposed, effect.outcome)) {
+      effect.records.clear();
+      effect.outcome.clear_changes();
+      return set_outcome(effect.outcome, "proposal_outdated",
+                         "These settings have changed since the proposal. Reject it.");
+    }
+    effect.outcome.set_kind(proposed.kind());
+    effect.outcome.set_has_system_setting(proposed.has_system_setting());
+    effect.outcome.set_message(fmt::format("Proposed by {}: {}. Reason: {}. {}",
+                                           proposed.operator_name(), proposed.description(),
+                                           proposed.note(), effect.outcome.message()));
+  }
 
   void operator()(const SettingsChange& change) const {
     const SettingsPreview preview =
         preview_settings(*node.config.grid, node.config.options, node.get_state(), change, now);
     set_outcome(effect.outcome, preview.refusal_reason, preview.message);
     if (effect.outcome.is_accepted()) {
-      effect.records.push_back({Stream::settings, preview.settings.SerializeAsString()});
+      change_settings(preview.settings);
     }
   }
 
@@ -95,7 +163,7 @@ struct ActionVisitor {
       *effect.outcome.mutable_message() +=
           " With too little load armed, this also waits until store_rolled_back is acknowledged.";
     }
-    effect.records.push_back({Stream::settings, settings.SerializeAsString()});
+    change_settings(std::move(settings));
   }
 
   void operator()(const LineCommand& command) const {
@@ -104,7 +172,7 @@ struct ActionVisitor {
     set_outcome(effect.outcome, "",
                 fmt::format("Lines out of service: {}.",
                             list_out_of_service_lines(*node.config.grid, settings).size()));
-    effect.records.push_back({Stream::settings, settings.SerializeAsString()});
+    change_settings(std::move(settings));
   }
 
   void operator()(const TrimCommand& command) const {
@@ -168,6 +236,9 @@ CommandEffect apply_new_command(const Observations& node, const OperatorCommand&
   const stored::AuditEntry* later = find_superseding_command(state, effect.outcome);
   if (later == nullptr) {
     std::visit(visitor, command.action);
+    if (command.needs_approval && effect.outcome.is_accepted()) {
+      visitor.propose_change(command.action);
+    }
   } else if (effect.outcome.kind() == stored::COMMAND_ABORT &&
              is_running(node.switching.manual_shed()) &&
              find_superseding_audit_entry(state, effect.outcome) == nullptr) {

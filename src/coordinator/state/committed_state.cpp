@@ -19,8 +19,20 @@ bool has_valid_feeders(const Items& items, std::size_t feeder_count, Projection 
   });
 }
 
+bool is_valid(const stored::AuditEntry& entry, std::size_t feeder_count) {
+  return has_valid_feeders(entry.feeders(), feeder_count) &&
+         has_valid_feeders(entry.refusal_feeders(), feeder_count) &&
+         std::ranges::all_of(entry.changes(), [&](const stored::ValueChange& change) {
+           return has_valid_feeders(change.feeders(), feeder_count);
+         });
+}
+
 bool is_valid(const stored::Settings& settings, std::size_t feeder_count) {
-  return has_valid_feeders(settings.feeders(), feeder_count, &stored::FeederSettings::feeder) &&
+  return std::ranges::all_of(settings.proposals(),
+                             [&](const stored::Proposal& proposal) {
+                               return is_valid(proposal.entry(), feeder_count);
+                             }) &&
+         has_valid_feeders(settings.feeders(), feeder_count, &stored::FeederSettings::feeder) &&
          has_valid_feeders(settings.shadowed_feeders(), feeder_count) &&
          has_valid_feeders(settings.armed_feeders(), feeder_count);
 }
@@ -74,11 +86,6 @@ bool is_valid(const stored::ArchivedOutages& archive, std::size_t feeder_count) 
   return std::ranges::all_of(archive.outages(), [&](const stored::ArchivedOutage& outage) {
     return outage.feeder() < feeder_count && stored::OutageCause_IsValid(outage.cause());
   });
-}
-
-bool is_valid(const stored::AuditEntry& entry, std::size_t feeder_count) {
-  return has_valid_feeders(entry.feeders(), feeder_count) &&
-         has_valid_feeders(entry.refusal_feeders(), feeder_count);
 }
 
 bool is_valid(const stored::AlarmList& alarms, std::size_t feeder_count) {

@@ -89,6 +89,20 @@ Json mark_lost_times(Json page) {
   return page;
 }
 
+/// Replaces each of the "changes" of `entries` with text.
+Json describe_changes(Json entries) {
+  for (Json& entry : entries) {
+    entry.emplace("note", "");
+    for (Json& change : entry["changes"]) {
+      change = format_fields(change.at("feeders").empty()
+                                 ? "{setting} {old_value} -> {new_value}"
+                                 : "{setting} {old_value} -> {new_value} ({feeders})",
+                             change);
+    }
+  }
+  return entries;
+}
+
 double get_age_s(const Json& status, const Json& time) {
   return status.at("time_s").get<double>() - time.get<double>();
 }
@@ -220,8 +234,18 @@ std::string format_closings(const Json& page) {
 }
 
 std::string format_audit(const Json& page) {
-  return format_page(page, {"time_s", "operator", "accepted", "description", "feeders", "message"},
-                     "No command has been given.");
+  Json described_page = page;
+  described_page["items"] = describe_changes(page.at("items"));
+  return format_page(
+      described_page,
+      {"time_s", "operator", "accepted", "description", "feeders", "changes", "note", "message"},
+      "No command has been given.");
+}
+
+std::string format_proposals(const Json& list) {
+  return format_table(describe_changes(list.at("proposals")),
+                      {"id", "time_s", "operator", "description", "changes", "note"},
+                      "No change awaits approval.");
 }
 
 std::string format_incidents(const Json& page) {
@@ -453,6 +477,7 @@ std::string format_controlled_units(const Json& units) {
 
 std::string format_outcome(const Json& outcome) {
   std::string pattern = outcome.at("accepted") ? "Accepted." : "Refused ({reason}).";
+  pattern = outcome.at("reason") == "awaiting_approval" ? "Not applied yet." : pattern;
   pattern += outcome.value("message", "").empty() ? "\n" : " {message}\n";
   pattern += outcome.at("feeders").empty() ? "" : "Feeders: {feeders}\n";
   return format_fields(pattern, outcome);

@@ -18,6 +18,7 @@ std::string format_load_history(const Json& history);
 std::string format_log(const Json& page);
 std::string format_closings(const Json& page);
 std::string format_audit(const Json& page);
+std::string format_proposals(const Json& list);
 std::string format_incidents(const Json& page);
 std::string format_incident(const Json& detail);
 std::string format_alarms(const Json& alarms);

@@ -46,6 +46,9 @@ void Session::print_newest(const std::string& path, std::size_t max_count, Forma
 }
 
 bool Session::run_command(const std::string& path, Json body) {
+  if (!options_.note.empty()) {
+    body["note"] = options_.note;
+  }
   const std::optional<double> first_issued_s =
       options_.issued_s ? options_.issued_s : parse_issue_time_s(options_.request_id);
   // Each read so far may have waited for a failover. In doubt an abort is the later command, and

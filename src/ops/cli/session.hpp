@@ -12,6 +12,7 @@ struct SessionOptions {
   std::string config_path;
   double timeout_s = 8;
   bool is_json = false;
+  std::string note;
   std::string request_id;          ///< Empty for a random one.
   std::optional<double> issued_s;  ///< Of the first attempt with `request_id`.
 };

@@ -49,6 +49,22 @@ class ApiCluster {
     return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
   }
 
+  static std::vector<Account> make_accounts() {
+    return {make_account("Ana", Access::operator_role, operator_token),
+            make_account("Ben", Access::viewer, viewer_token),
+            make_account("ems", Access::scada, scada_token)};
+  }
+
+  void add_account(const std::string& name, Access role, const std::string& token) {
+    accounts_.push_back(make_account(name, role, token));
+    update_accounts();
+  }
+
+  void remove_added_accounts() {
+    accounts_ = make_accounts();
+    update_accounts();
+  }
+
   void restart_last_coordinator() {
     const CoordinatorConfig config = nodes_.back().coordinator.get_config();
     nodes_.pop_back();
@@ -223,12 +239,15 @@ class ApiCluster {
     explicit Node(const CoordinatorConfig& config) : coordinator(config) {}
 
     Coordinator coordinator;
-    ApiService service{coordinator,
-                       {.accounts = {make_account("Ana", Access::operator_role, operator_token),
-                                     make_account("Ben", Access::viewer, viewer_token),
-                                     make_account("ems", Access::scada, scada_token)}}};
+    ApiService service{coordinator, {.accounts = make_accounts()}};
     CoordinatorOutput output;
   };
+
+  void update_accounts() {
+    for (Node& node : nodes_) {
+      node.service.set_accounts(accounts_);
+    }
+  }
 
   void obey_close_orders(const Outbox& outbox) {
     for (const auto& [destination, message] : outbox) {
@@ -337,6 +356,7 @@ class ApiCluster {
     send_message(Role::plant, message);
   }
 
+  std::vector<Account> accounts_ = make_accounts();
   MemoryStore store_;
   std::deque<Node> nodes_;
   wire::Message unsent_log_;

@@ -44,6 +44,9 @@ struct OpenApi : testing::Test, ApiCluster {
     const Json& operation = document.at("paths").at(route.path).at(to_lower_case(route.method));
     HttpRequest request{route.method, targets.value(route.path, route.path),
                         route.access == Access::scada ? scada_token : operator_token};
+    if (route.access == Access::approver) {
+      add_account("Eva", Access::approver, request.token = "approver-token");
+    }
     if (route.method == "POST") {
       request.target = request.target.substr(0, request.target.find('?'));
       Json body =
@@ -55,6 +58,7 @@ struct OpenApi : testing::Test, ApiCluster {
       request.body = body.dump();
     }
     HttpResponse response = send_request(request);
+    remove_added_accounts();
     const Json& responses = operation.at("responses");
     const Json content =
         resolve_reference(responses.value(std::to_string(response.status), responses.at("default")))
@@ -72,6 +76,7 @@ struct OpenApi : testing::Test, ApiCluster {
                   {"/api/v1/shed/preview", "/api/v1/shed/preview?mw=20"},
                   {"/api/v1/incidents/{id}/report", "/api/v1/incidents/1/report"},
                   {"/api/v1/incidents/{id}/comtrade", "/api/v1/incidents/1/comtrade"},
+                  {"/api/v1/proposals/{id}/decision", "/api/v1/proposals/1/decision"},
                   {"/api/v1/incidents/{id}", "/api/v1/incidents/1"}};
   Json bodies = Json::parse(R"({
     "/api/v1/settings": {"feeders": ["F009"], "continuity_price": 7, "is_protected": false,
@@ -81,6 +86,7 @@ struct OpenApi : testing::Test, ApiCluster {
     "/api/v1/settings/preview": {"should_rotate": true},
     "/api/v1/restore": {"mw": 5, "feeders": ["F001"], "operator": "Ana"},
     "/api/v1/what-if": {"units": ["G02"], "lines": ["L05"], "dispatch": "peak"},
+    "/api/v1/proposals/{id}/decision": {"is_approved": true, "note": "checked"},
     "/api/v1/trim": {"before_s": 0},
     "/api/v1/shed": {"mw": 5},
     "/api/v1/shed/preview": {"feeders": ["F020"], "substations": ["S09"], "mw": 3},

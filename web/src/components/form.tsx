@@ -1,9 +1,9 @@
 import type { ComponentChildren, JSX } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useContext, useRef, useState } from "preact/hooks";
 import { type Command, useSubmitCommand } from "../commands";
 import type { FormValues, NumberSpecification } from "../form_values";
 import { formatError } from "../format";
-import { useSession } from "../session";
+import { CommandRolesContext, useSession } from "../session";
 
 /** Cancels the browser's own submission, and returns the values. */
 export function readSubmission(event: JSX.TargetedSubmitEvent<HTMLFormElement>): FormValues {
@@ -85,14 +85,15 @@ export function SelectField({
   );
 }
 
-/** A button that is disabled for a viewer. */
+/** A button that is disabled for a role that may not send its command. */
 function OperatorButton({ disabled, ...button }: JSX.IntrinsicElements["button"]) {
-  const { canOperate } = useSession();
+  const roles = useContext(CommandRolesContext);
+  const canOperate = roles.includes(useSession().role);
   return (
     <button
       {...button}
       disabled={disabled || !canOperate}
-      title={canOperate ? undefined : "Needs an operator account"}
+      title={canOperate ? undefined : `Needs an ${roles.join(" or ")} account`}
     />
   );
 }

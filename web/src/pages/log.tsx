@@ -3,7 +3,14 @@ import { Badge } from "../components/badge";
 import type { Column, TableProps } from "../components/data_table";
 import { DownloadButton } from "../components/download_button";
 import { PagedPanel } from "../components/paged_panel";
-import { formatDuration, formatNames, formatNumber, formatReason, formatTime } from "../format";
+import {
+  formatChanges,
+  formatDuration,
+  formatNames,
+  formatNumber,
+  formatReason,
+  formatTime,
+} from "../format";
 import { ZONE_LABEL } from "../time_zone";
 
 type LogEntry = Schemas["LogEntry"];
@@ -102,13 +109,25 @@ const auditTable: TableProps<Schemas["AuditEntry"]> = {
       renderCell: (entry) => formatTime(entry.time_s),
     },
     { title: "Operator", width: "11%", renderCell: (entry) => entry.operator },
-    { title: "Command", width: "25%", renderCell: (entry) => entry.description },
+    { title: "Command", width: "18%", renderCell: (entry) => entry.description },
+    {
+      title: "Old and new value",
+      width: "16%",
+      renderCell: (entry) => formatChanges(entry.changes),
+    },
+    { title: "Reason", width: "10%", renderCell: (entry) => entry.note },
     { title: "Feeders", width: "10%", renderCell: (entry) => formatNames(entry.feeders) },
     {
       title: "Outcome",
       width: "8em",
       renderCell: (entry) =>
-        entry.accepted ? "accepted" : <Badge severity="warning">refused</Badge>,
+        entry.accepted ? (
+          "accepted"
+        ) : (
+          <Badge severity="warning">
+            {entry.reason === "awaiting_approval" ? "proposed" : "refused"}
+          </Badge>
+        ),
     },
     { title: "Message", renderCell: (entry) => entry.message },
   ],

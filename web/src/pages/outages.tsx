@@ -24,7 +24,7 @@ const periodOptions = ["month", "hour", "day", "year"].map((name): [string, stri
 ]);
 const minimumField = {
   name: "minimum",
-  label: "Omit outages under",
+  label: "Shortest outage",
   unit: "minutes",
   minimum: 0,
   maximum: 1_440,

@@ -48,10 +48,10 @@ const columns: Column<Schemas["OpenFeeder"]>[] = [
   { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },
   { title: "MW", isNumeric: true, width: "9%", renderCell: (row) => formatNumber(row.load_mw, 2) },
   { title: "Cause", renderCell: (row) => row.cause },
-  { title: "Off since", width: "10em", renderCell: (row) => <OffSince timeS={row.off_since_s} /> },
+  { title: "Off since", width: "6em", renderCell: (row) => <OffSince timeS={row.off_since_s} /> },
   {
     title: "Stays open",
-    width: "12em",
+    width: "10.5em",
     renderCell: (row) =>
       row.exclusion !== "none" && (
         <Badge severity="warning">{formatIdentifier(row.exclusion)}</Badge>

@@ -15,6 +15,7 @@ import { PagedPanel } from "../components/paged_panel";
 import { Panel } from "../components/panel";
 import { formatTimeOfDay } from "../format";
 import { LinesPanel } from "../panels/lines";
+import { ProposalsPanel } from "../panels/proposals";
 import { SettingsPreviewPanel } from "../panels/settings_preview";
 import { useResource } from "../polling";
 import {
@@ -150,11 +151,7 @@ export function SettingsPage({ parameters }: { parameters: URLSearchParams }) {
           onApplied={() => draft.isUnchanged() && draft.form.reset()}
         />
       ) : (
-        <Panel title="Preview">
-          <p class="empty">
-            Preview a change to see its effect on ranks and coverage, and to apply it.
-          </p>
-        </Panel>
+        <ProposalsPanel />
       )}
       <PagedPanel
         title="Overrides"

@@ -87,7 +87,7 @@ function makeColumns(selectFeeder: (feeder: string) => void): Column<Row>[] {
     { title: "Breaker", width: "9em", renderCell: renderBreaker },
     {
       title: "Off since",
-      width: "10em",
+      width: "6em",
       renderCell: (row) =>
         (row.breaker === "open" || row.last_known_breaker === "open") && (
           <OffSince timeS={row.off_since_s} />
