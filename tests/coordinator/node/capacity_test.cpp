@@ -94,7 +94,8 @@ TEST_F(Capacity, FullLogLeavesOpeningsUnacknowledgedUntilATrim) {
   // As `zomara archive` does. Each trim deletes about 20,000 entries.
   for (int count = 0; count < 10 && trim_records().empty(); ++count) {
   }
-  EXPECT_EQ(get_log().get_entries().size(), 1);
+  // The open feeder, and the last opening of feeder 1, whose closing is not logged.
+  EXPECT_EQ(get_log().get_entries().size(), 2);
   EXPECT_FALSE(has_alarm("records_full"));
 }
 
