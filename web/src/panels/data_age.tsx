@@ -19,6 +19,7 @@ function useViewAge() {
 export function DataAge() {
   const { ageS, isStale, timeS } = useViewAge();
   const { fleet } = useStatus().status;
+  const clock = `${formatTimeOfDay(timeS)} ${ZONE_LABEL}`;
   const unknownAge =
     fleet.last_read_s === null ? "" : ` for ${formatDuration(timeS - fleet.last_read_s)}`;
   return (
@@ -31,15 +32,18 @@ export function DataAge() {
           {formatCount(fleet.unknown_count, "breaker")} unread{unknownAge}
         </Badge>
       )}
-      <button
-        class="link muted"
-        aria-label="Time zone"
-        title={`${TIME_ZONE}. Click to switch between local time and UTC.`}
-        disabled={BROWSER_TIME_ZONE === "UTC"}
-        onClick={toggleTimeZone}
-      >
-        {formatTimeOfDay(timeS)} {ZONE_LABEL}
-      </button>
+      {BROWSER_TIME_ZONE === "UTC" ? (
+        <span class="muted">{clock}</span>
+      ) : (
+        <button
+          class="link muted"
+          aria-label="Time zone"
+          title={`${TIME_ZONE}. Click to switch between local time and UTC.`}
+          onClick={toggleTimeZone}
+        >
+          {clock}
+        </button>
+      )}
     </>
   );
 }
