@@ -131,6 +131,8 @@ export class MockCluster {
         return { measured_s: getGridTime() - 1, items: makeCoverage(grid) };
       case "/restore":
         return { ...emptyPage, interlocks: [], unconfirmed_feeders: [] };
+      case "/proposals":
+        return { proposals: [] };
       case "/field-checks":
         return { items: [], unreachable_substations: ["Bay 0-0"] };
       case "/shadow":
