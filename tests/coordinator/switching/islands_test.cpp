@@ -13,7 +13,6 @@ using testing::UnorderedElementsAre;
 struct IslandSwitching : testing::Test, SwitchingFixture {
   IslandSwitching() {
     for (std::uint32_t bus = 0; bus < 3; ++bus) {
-      grid.buses.push_back({grid.substations[bus].name});
       context.islands.islands.push_back({.buses = {BusId{bus}},
                                          .online_capacity_mw = 60,
                                          .generation_mw = 30,
@@ -24,9 +23,6 @@ struct IslandSwitching : testing::Test, SwitchingFixture {
     }
     context.islands.dead_times.resize(3);
     context.islands.live_buses.resize(3, true);
-    for (Feeder& feeder : grid.feeders) {
-      feeder.bus = BusId{to_index(feeder.substation)};
-    }
   }
 
   GridIsland& get_island(std::size_t index) { return context.islands.islands[index]; }
