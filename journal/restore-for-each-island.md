@@ -39,6 +39,9 @@ Sixty studies on two small grids, seeds from 704001000 and 704002000, each had a
 | 2 | The verdict judged a rejoined island by the history of one bus | It groups buses by their history |
 | 5 | The limit on one step ignored governors, and refused 1.8 MW on a 24 MW diesel | The dip is also bounded by P / sqrt(M R). One remains, seed 704002006 |
 
+Promises 4 and 5 then held in 38 fresh studies, with 242 closings: 30 on the two-area grid from seed 704003000, and 8 on the built-in grid from 704004000.
+The switching explorer found nothing at depth 2.
+
 ## Opening a dead area
 
 It is a third program of the same executor. Protected and unsheddable feeders stay closed, so no promise gets an exception and no relay needs a new
