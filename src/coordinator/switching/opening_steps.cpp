@@ -27,7 +27,8 @@ double sum_connected_load_mw(const std::vector<FeederId>& feeders,
                              const SwitchingContext& context) {
   double total_mw = 0;
   for (const FeederId feeder : feeders) {
-    total_mw += context[feeder].breaker.is_open ? 0 : context[feeder].load_mw;
+    total_mw +=
+        context[feeder].breaker.is_open || context[feeder].is_dead ? 0 : context[feeder].load_mw;
   }
   return total_mw;
 }
@@ -35,7 +36,7 @@ double sum_connected_load_mw(const std::vector<FeederId>& feeders,
 bool is_shed_permitted(FeederId id, const SwitchingContext& context) {
   const SwitchingFeeder& feeder = context[id];
   return (*context.grid)[id].is_sheddable && !feeder.is_blocked && !feeder.is_blocked_at_relay &&
-         !feeder.breaker.is_open;
+         !feeder.breaker.is_open && !feeder.is_dead;
 }
 
 std::vector<FeederId> select_opening_step(const std::vector<FeederId>& feeders,

@@ -154,6 +154,13 @@ TEST_F(IslandSwitching, DeadAreaOpeningNeverResumesAfterVoltageHasReturned) {
   EXPECT_EQ(state.dead_area_opening().stop_reason(), "not_dead");
 }
 
+TEST_F(IslandSwitching, ManualShedSkipsDeadFeeders) {
+  set_dead(1, true);
+  apply_command(ManualShedCommand{3});
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(8, 9));
+}
+
 TEST_F(IslandSwitching, AbortEndsADeadAreaOpening) {
   set_dead(2, true);
   apply_command(DeadAreaCommand{});
