@@ -152,8 +152,9 @@ std::optional<SplitFinding> SplitDetector::confirm_reported_split(
     for (std::size_t bus = 0; bus < sides.size(); ++bus) {
       is_dead |= sides[bus] == 1 && std::min<SampleIndex>(dead_counts_[bus], age) > jump_count_;
     }
-    return is_dead ? std::optional(SplitFinding{balance.get_sides(), 1, onset_index})
-                   : std::nullopt;
+    return is_dead
+               ? std::optional(SplitFinding{balance.get_sides(), 1, onset_index, /*is_dead=*/true})
+               : std::nullopt;
   }
   // An older position may be false, and a weak line that is still closed takes up the exchange only
   // as the machines swing. The slip must then show the split.
@@ -206,7 +207,7 @@ std::optional<SplitFinding> SplitDetector::find_dead_buses(
   if (!has_load_gone) {
     return std::nullopt;
   }
-  return SplitFinding{balance.get_sides(), 1, onset_index};
+  return SplitFinding{balance.get_sides(), 1, onset_index, /*is_dead=*/true};
 }
 
 /// Joins the buses along the lines with the least slip.

@@ -80,8 +80,9 @@ GridSplit size_split(DeficitEstimator& estimator, const SplitFinding& finding, i
   const IslandBalance balance(context, finding.sides, get_reference(history));
   const std::size_t measured_side = finding.measured_side;
   refute_trips(balance, finding.onset_index - ShedSchedule::max_fault_count, estimator);
-  const SampleIndex onset_index =
-      find_exchange_end(history, balance, measured_side, jump_count).value_or(finding.onset_index);
+  const std::optional<SampleIndex> end_index =
+      find_exchange_end(history, balance, measured_side, jump_count);
+  const SampleIndex onset_index = end_index.value_or(finding.onset_index);
   SampleIndex before_index = onset_index - 1;
   for (const PowerStep& step : estimator.get_steps()) {
     if (step.kind == PowerStep::Kind::fault ||
@@ -99,8 +100,13 @@ GridSplit size_split(DeficitEstimator& estimator, const SplitFinding& finding, i
   const std::array tripped_mw = balance.sum_tripped_mw(before.index);
   imports[0].mean_mw += tripped_mw[0];
   imports[1].mean_mw += tripped_mw[1];
-  // What a split before the first sample has left shows only in the frequency.
-  if (finding.onset_index <= history.front().index) {
+  // An exchange that has not changed is an error of the balance, as from openings that have just
+  // been read. What such an old split has left shows only in the frequency.
+  const double remaining_mw = balance.measure_imports(history.back(), measured_side)[0].mean_mw;
+  const bool is_unchanged = !end_index && !finding.is_dead &&
+                            std::abs(balance.measure_imports(before, measured_side)[0].mean_mw -
+                                     remaining_mw) < std::abs(remaining_mw);
+  if (finding.onset_index <= history.front().index || is_unchanged) {
     imports = {};
   }
   const std::array imbalances = balance.estimate_imbalances(onset_index);

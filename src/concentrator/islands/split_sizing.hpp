@@ -19,6 +19,7 @@ struct SplitFinding {
   std::vector<std::uint8_t> sides;  ///< By bus: 0 or 1.
   std::size_t measured_side = 0;    ///< Its balance shows the exchange best.
   SampleIndex onset_index = 0;      ///< It applies if the exchange shows no end.
+  bool is_dead = false;             ///< Side 1 has no machine, so its balance shows no end.
 };
 
 /// A grid has become two islands.
