@@ -29,7 +29,7 @@ A frame depends on no other, so a loss needs no recovery. That costs a boot id i
 concentrators at each sample, with half of the relays each. One datagram for each sample would save 140 bytes, but a failed concentrator would then hide every second sample.
 
 Frames alone took the uplink from 966 to 195 kbit/s, where we had estimated 150. The first row of a frame and the headers are over half of it.
-Relief on an unlimited link with 20 ms of delay was 134 ms afterward, and 99 ms on real processes with no delay; neither was timed against the old code.
+With no link limit, mean relief in 24 `relief` scenarios from seed 705003000 went from 109.5 to 110.5 ms, and the worst stayed at 153. We did not trace that millisecond.
 
 Concentrators had used only a relay's newest report of each batch. They now use every sample, which a slow link needs. By itself that also ended the collapse
 in `severely-overloaded-relay-hosts`.
