@@ -59,6 +59,9 @@ fleet's cut, against 107.
 - **A window that began after a rising jump** once held a trip's pulse, and 8 buses opened nearly everything. Any jump after a quiet time now begins a disturbance, and an emergency needs four smooth samples.
 - **The mean of the peak and the lasting deficit** for a share broke 36 trips, against 30.
 - **A share of 79% for 72%** beside a fleet changed nothing: 49 buses stayed closed, against 51.
+- **More evidence for *whole* after a second jump** removed none of six false openings. Those buses are too distant to see the clearing.
+- **Limiting a share to the lasting deficit,** for generation that returns in part, did not keep the order. A bus near the source reads that deficit a quarter too high.
+- **One trigger for every loss** left five relays to open after the fleet had replaced them, at 110%. A sure loss with no unit that others have begun to shed keeps an earlier one. For every sure loss, that over-shed a trip in a sag by 13%.
 - If a line opens shortly before the last, the judged import can be 50 MW where the lasting imbalance is 79. No measurement of the island gives the former.
 
 ## The feeder's load in the filter
@@ -75,3 +78,14 @@ Letting those rows choose the factors gained nothing, and nor did a third less n
 Beside a fleet with meters only the first block precedes the shed, so little is gained there.
 
 The buses that still stay closed are beside other stations, where a loss of 42 to 50 MW and its shed are within the noise.
+
+## Result
+
+These are the harness's counts with the filter on, on seeds that guided the work. No fresh seeds were run.
+
+| With no network | Before | After |
+|---|---|---|
+| Trips at a clearing, of 140 | 51 broken, 3 collapsed | 23 broken, none collapsed |
+| Those with a relay closed within 60% | 29 | 20 |
+| Faults with no loss that open, of 260 | 14 | 11 |
+| Splits, with the filter off afterwards | 67 of 200, 22 collapsed | 61 of 240, 13 collapsed |

@@ -10,6 +10,10 @@ namespace {
 /// An emergency begins once frequency is about to fall by this share of what `minimum_hz` allows.
 constexpr double emergency_share = 0.75;
 
+/// That for a sure loss with no unit that others have begun to shed. No share has answered it, in
+/// case it was a return, and a fleet is about to replace the relay.
+constexpr double believed_share = 0.6;
+
 /// An emergency measures the RoCoF over this time.
 constexpr int emergency_count = count_samples(240ms);
 
@@ -172,8 +176,17 @@ std::optional<RuleResult> apply_emergency_rule(const RuleContext& context) {
   const double later_fall_hz = is_new && (has_cleared || has_outlasted_fault)
                                    ? recovery_lead_s * deficit_mw / incident.model.get_inertia(now)
                                    : 0;
-  if (!(fall_hz + later_fall_hz > emergency_share * allowed_hz)) {
+  const bool is_believed =
+      is_new && candidate && !candidate->is_sized() &&
+      candidate->belief.evidence > 3 * lasting_evidence &&
+      candidate->belief.compute_mean([](const LossExplanation& loss) {
+        return !loss.unit && loss.shed_share > 0 && loss.shed_share < CutOffContract::prompt_share;
+      }) > 0.5;
+  if (!(fall_hz + later_fall_hz > (is_believed ? believed_share : emergency_share) * allowed_hz)) {
     return std::nullopt;
+  }
+  if (is_believed) {
+    return size_candidate(context, LocalRule::whole);
   }
   if (is_new) {
     return deficit_mw > context.get_standalone_mw() / 2
