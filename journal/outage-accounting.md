@@ -18,3 +18,5 @@ openings, which keeps the archived outages within one transaction.
 **Check.** `tools/api/check_outages.py` computes the figures from the plant's `breakers.csv`. For the 87 outages of the run in
 [rotating-outages.md](rotating-outages.md), counts were equal, customer-minutes were 48,460.47 against 48,460.53, and energy 4.301 against 4.289 MWh. The largest
 difference of a tariff's energy was 0.7%, from the relays' measurements of load.
+
+**Speed.** The manual has the times. A run with 2,000,000 outages did not finish within 170 s, so that size is unmeasured.

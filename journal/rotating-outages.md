@@ -33,7 +33,8 @@ One real run of 460 relays at peak, seed 7: 40 MW in slots of 90 s, the leader k
 | The trip | Suspended the plan, and shed 98.6% of 42.2 MW |
 
 In that run the simulated coverage raised `largest_unit_uncovered` for a trip of G02, in 1 of 16 simulations, with 680 MW armed. The program compares only MW, and does not react to that.
+That alarm's rule has changed since, and the run was not repeated.
 
-The explorer adds 5 events and 6 times, and keeps every promise at depth 2. Extending it showed a fault of the explorer itself: every table had the same mock
+The explorer adds 5 events and 6 times, and kept every promise at depth 2 before the five events for islands were added; with those, only depth 1 was run. Extending it showed a fault of the explorer itself: every table had the same mock
 signature, so relays dropped all but the first, and were unreachable after 2 s. Its earlier results therefore cover little beyond that time. Depth 3 was not repeated.
 A first judge told the programs' openings apart by the log, which a rollback loses, and failed 27 of 52 tests. It now records who sent each order.

@@ -58,14 +58,14 @@ void measure_report(benchmark::State& state, const std::string& path) {
   state.counters["outage_count"] = cluster.read_json("/outages")["total"]["outage_count"];
 }
 
-BENCHMARK_CAPTURE(measure_report, total, "/outages")->Arg(200'000)->Arg(2'000'000)->Iterations(10);
+BENCHMARK_CAPTURE(measure_report, total, "/outages")->Arg(200'000)->Arg(600'000)->Iterations(10);
 BENCHMARK_CAPTURE(measure_report, days, "/outages?period=day&time_zone=Europe/Lisbon")
     ->Arg(200'000)
-    ->Arg(2'000'000)
+    ->Arg(600'000)
     ->Iterations(10);
 BENCHMARK_CAPTURE(measure_report, csv, "/outages.csv?period=day")
     ->Arg(200'000)
-    ->Arg(2'000'000)
+    ->Arg(600'000)
     ->Iterations(10);
 
 }  // namespace

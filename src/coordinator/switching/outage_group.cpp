@@ -27,6 +27,7 @@ struct Candidate {
   bool has_adjacent_slot = false;
   int member_index = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 reports the implicit comparison with 0.
   auto operator<=>(const Candidate&) const = default;
 };
 
