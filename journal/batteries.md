@@ -40,7 +40,11 @@ disarmed. Of 40 `splits` from seed 707001000, six collapsed: four with no networ
 
 With two 90 MW batteries at night, 170 MW are covered with no feeder and a nadir of 49.43 Hz. If both ignore the command, feeders have relieved the loss after 302 ms, and the nadir is 49.19 Hz.
 
+**Open.** Of 100 more from seed 707060000, one fails: 154 MW with no unit at night. Disarmed, it sheds 112% and keeps 48.810 Hz. Armed, it relieves 115% and falls to 48.775 Hz.
+Test: `slower-battery-relief-passes-minimum`.
+
 ## Not tried
 
+- Opening feeders in place of batteries when the forecast nadir has no margin for their ramp.
 - Raising a battery while a loss is still held, for 0.5 to 1.64 s. It is reversible, so it could lift the nadir of a loss in a fault, but each fault would then cycle it.
 - A faster hand-back when energy is short. A battery with under about 70 s of energy at its output is exchanged for feeders although the units have room.
