@@ -21,7 +21,7 @@ bool is_unit_armed(const Grid& grid, const SystemOptions& options, const stored:
 }
 
 void ControlMonitor::add_summary(const wire::MeterSummary& summary) {
-  const GridTime time(summary.interval_index() * meter_summary_period);
+  const GridTime time(std::max<std::int64_t>(summary.interval_index(), 0) * meter_summary_period);
   for (const wire::MeterRange& range : summary.ranges()) {
     if (range.unit() >= grid_->units.size() ||
         grid_->units[range.unit()].control == UnitControl::none) {
