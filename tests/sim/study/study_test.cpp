@@ -176,7 +176,8 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST(Study, ScenarioFilesCoverEveryEventType) {
   std::set<std::string_view> types;
-  for (const Path& path : list_scenario_files()) {
+  for (const Path& path : list_scenario_files(
+           {"scenarios", "tests/sim/study/scenarios", "tests/sim/restore/scenarios"})) {
     for (const ScenarioEvent& event : load_scenario(path).events) {
       types.insert(to_string(event.type));
     }
