@@ -180,6 +180,10 @@ TEST(SwitchingExploration, FindsEachPlantedFault) {
   EXPECT_THAT(
       find_planted_fault(PlantedFault::rollback_has_no_mark, {restore, {260ms, Event::tag_0}}),
       StartsWith("tagged_feeder_closed"));
+  // With no restore, nothing closes the feeder whose tag was lost.
+  EXPECT_THAT(find_planted_fault(PlantedFault::rollback_has_no_mark,
+                                 {{0s, Event::shed_one_feeder}, {260ms, Event::tag_0}}),
+              StartsWith("tag_lost"));
   EXPECT_THAT(find_planted_fault(PlantedFault::retry_has_new_request_id,
                                  {{0s, Event::shed_one_feeder}, {0s, Event::restore_all}}),
               StartsWith("refused_restore_closed"));
