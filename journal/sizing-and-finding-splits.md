@@ -47,7 +47,7 @@ Broken survivable scenarios in the rig, of 385 (seeds 1000 to 1899 with a networ
 
 ## On fresh seeds
 
-The rig broke 50 of 586 survivable splits with meters (from seed 100000), with 2 avoidable collapses. Relief of 231 large imports was 206 ms at the median and 381 ms at p90, and 20 took over
+The rig broke 50 of 586 survivable splits with meters (from seed 100000), with 2 avoidable collapses. Another 106 broke only what the oracle breaks too. Relief of 231 large imports was 206 ms at the median and 381 ms at p90, and 20 took over
 500 ms or never came. [Whole studies](../docs/islands.md#results) break more, because cut-off relays and fixed stages open too.
 
 ## The older rules

@@ -40,7 +40,9 @@ std::optional<SampleIndex> find_exchange_end(const BalanceHistory& history,
 /// the sample at `index`.
 const BalanceSample& find_balanced_sample(const BalanceHistory& history,
                                           const IslandBalance& balance, SampleIndex index) {
-  const auto newest = std::ranges::lower_bound(history, index, {}, &BalanceSample::index);
+  // If `index` is in a gap, the split may be too.
+  const auto after = std::ranges::upper_bound(history, index, {}, &BalanceSample::index);
+  const auto newest = after == history.begin() ? after : std::prev(after);
   for (auto sample = newest;
        sample != history.begin() && index - sample->index <= ShedSchedule::max_fault_count;
        --sample) {

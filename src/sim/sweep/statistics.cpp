@@ -80,6 +80,7 @@ struct Observations {
   std::map<std::string, FailureRate> rates;  ///< By class of loss and by family.
   std::size_t survivable_count = 0;
   std::size_t survivable_broken_count = 0;
+  std::size_t survivable_excluded_count = 0;
   std::size_t collapse_count = 0;
   std::size_t avoidable_collapse_count = 0;
   std::size_t avoidable_excursion_count = 0;
@@ -162,6 +163,7 @@ struct Observations {
   void add_survivable_result(const ScenarioResult& result) {
     ++survivable_count;
     survivable_broken_count += result.is_broken() ? 1 : 0;
+    survivable_excluded_count += result.is_excluded ? 1 : 0;
     for (const IncidentResult& incident : result.incidents) {
       for (const LossResult& loss : incident.losses) {
         if (loss.is_urgent_import) {
@@ -247,6 +249,7 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"excluded_count", all.total_rate.excluded_count},
       {"survivable_count", all.survivable_count},
       {"survivable_broken_count", all.survivable_broken_count},
+      {"survivable_excluded_count", all.survivable_excluded_count},
       {"collapse_count", all.collapse_count},
       {"avoidable_collapse_count", all.avoidable_collapse_count},
       {"avoidable_excursion_count", all.avoidable_excursion_count},

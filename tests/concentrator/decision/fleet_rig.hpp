@@ -47,6 +47,10 @@ class FleetRig {
     while (plant_.get_time() < time_zero + from_seconds(scenario_.duration_s)) {
       plant_.advance_sample();
       telemetry_ = plant_.get_telemetry().value_or(telemetry_);
+      if (const double time_s = to_seconds(plant_.get_time() - time_zero);
+          time_s >= pause_start_s_ && time_s < pause_end_s_) {
+        continue;
+      }
       const GridTime now = plant_.get_time() + delivery_time;
       if (record_.tables.empty() || plant_.get_time().time_since_epoch() % 1s == 0s) {
         send_table(now);
@@ -74,6 +78,12 @@ class FleetRig {
 
   /// The position of `line` reads as open from `time_s` on, although it is closed.
   void add_false_position(std::uint32_t line, double time_s) { false_positions_[line] = time_s; }
+
+  /// The monitor receives nothing from `start_s` until `end_s`.
+  void pause_monitor(double start_s, double end_s) {
+    pause_start_s_ = start_s;
+    pause_end_s_ = end_s;
+  }
 
   const FleetMonitor& get_monitor() const { return monitor_; }
   const RunRecord& get_record() const { return record_; }
@@ -269,6 +279,8 @@ class FleetRig {
   std::vector<std::vector<FeederId>> selections_;  ///< By event.
   std::vector<GridTime> command_times_;            ///< By feeder.
   std::map<std::uint32_t, double> false_positions_;
+  double pause_start_s_ = 0;
+  double pause_end_s_ = 0;
   wire::UnitTelemetry telemetry_;
   RunRecord record_;
   std::size_t largest_message_size_ = 0;

@@ -25,10 +25,12 @@ class IslandLoop : public testing::TestWithParam<bool> {
     if (false_line) {
       rig.add_false_position(*false_line, false_position_s);
     }
+    rig.pause_monitor(pause_start_s, pause_end_s);
     verdict = rig.run_scenario();
     island_count = rig.get_monitor().get_island_count();
     opening_count = rig.get_record().breakers.size();
-    for (const Violation& violation : verdict.violations) {
+    for (const Violation& violation :
+         checks_promises ? verdict.violations : std::vector<Violation>()) {
       // No shed lowers the frequency of an island with a surplus.
       EXPECT_TRUE(violation.kind == "over_frequency" &&
                   verdict.incidents.at(violation.incident_index.value()).losses.at(0).mw < 0)
@@ -49,6 +51,9 @@ class IslandLoop : public testing::TestWithParam<bool> {
   double line_status_share = 0;
   std::optional<std::uint32_t> false_line;  ///< It reads as open from `false_position_s` on.
   double false_position_s = 0;
+  double pause_start_s = 0;
+  double pause_end_s = 0;
+  bool checks_promises = true;
   Verdict verdict;
   std::size_t island_count = 0;
   std::size_t opening_count = 0;
@@ -147,6 +152,36 @@ TEST_P(IslandLoop, FalsePositionAndTheTripOfTheOtherLineAreNoSplit) {
   run_events("peak", "{at_s = 2.013, type = 'line_trip', line = 'L09'}", 5);
   EXPECT_EQ(island_count, 1);
   EXPECT_EQ(opening_count, 0);
+}
+
+TEST_P(IslandLoop, SustainedSwingIsNoSplit) {
+  // A load at one end of a nearly balanced cut is switched at the period of the slowest swing.
+  std::string events = "{at_s = 1, type = 'line_trip', line = 'L09'}";
+  for (int count = 0; count < 16; ++count) {
+    events += fmt::format(", {{at_s = {}, type = 'load_step', substation = 'S15', mw = {}}}",
+                          2 + 0.6 * count, count % 2 == 0 ? -20 : 20);
+  }
+  run_events("day", events);
+  EXPECT_EQ(island_count, 1);
+  EXPECT_EQ(opening_count, 0);
+}
+
+TEST_P(IslandLoop, ForcedOscillationAfterAStepIsNoSplit) {
+  // This is six times the largest amplitude of any sweep, and the estimator sheds for it.
+  checks_promises = false;
+  run_events("day",
+             "{at_s = 2, type = 'line_trip', line = 'L09'},"
+             "{at_s = 2, type = 'forced_oscillation', substation = 'S15', amplitude_hz = 0.6, "
+             "period_s = 1.2}");
+  EXPECT_EQ(island_count, 1);
+}
+
+TEST_P(IslandLoop, SplitWhileTheConcentratorIsPausedIsFoundAndShed) {
+  pause_start_s = 1.5;
+  pause_end_s = 2.5;
+  run_events("night", night_split);
+  EXPECT_EQ(island_count, 2);
+  EXPECT_THAT(get_slowest_import_relief_ms(), testing::AllOf(testing::Gt(0), testing::Lt(900)));
 }
 
 TEST_P(IslandLoop, InterruptedMeasurementIsNoDeadIsland) {

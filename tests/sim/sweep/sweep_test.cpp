@@ -99,6 +99,7 @@ TEST(SweepStatistics, CountsTheUrgentImportsOfEverySurvivableScenario) {
   const auto summary = nlohmann::json::parse(statistics.format_json());
   EXPECT_EQ(summary["totals"]["survivable_count"], 3);
   EXPECT_EQ(summary["totals"]["survivable_broken_count"], 2);
+  EXPECT_EQ(summary["totals"]["survivable_excluded_count"], 1);
   EXPECT_EQ(summary["distributions"]["urgent_import_relief_ms"]["min"], 2);
   EXPECT_EQ(summary["distributions"]["urgent_import_relief_ms"]["max"], 3);
 }
