@@ -27,6 +27,7 @@ The first version of the lag took a sag's low reading for one, and shed 47 to 86
 | A relay that was heard again in a sag corrected its load by a factor of up to 2 | The correction waits for a normal voltage | `relays-return-in-sag`: 10.5 MW for 19.6 | 19.6 MW |
 | Five swinging buses were excluded as faulty sensors | Many buses with small errors are a swing, with no jump too | `loss-at-power-station-is-oversized`: sized at 110 MW of 155 | 153 MW |
 | An undetected ramp passed for line losses of several times their nameplate, which the next trip then removed | The coefficient stays within its physical range | `events_faults` 701008095: 111%, with a step of 30 MW that was none | 101% |
+| The ramp of a step that had left the fit entered the next step too | It stays a drift in that step's baseline | `generation-ramp-then-trip` 111% | 100% |
 | A ramp's drift between its steps entered no step | It belongs to the step before it | `events` ramps, full: p90 relief 646 ms | 147 ms |
 
 Large losses near the two largest stations are still sized up to 13% too high, by the error of their line losses (`series-of-losses-is-oversized`). A step's Mvar measure R/X, which halves the error of the
@@ -58,7 +59,7 @@ the zone has a unit: its model sees an interpolated jump, which is smaller than 
 | The rule for a voltage collapse fired in the exciters' swing | It needs a voltage that has not been high since the step, and a complete cut | `loss-at-power-station-is-oversized` 158% | 105% |
 | A top-up for a ramp aimed at the edge of the band | It aims half way to nominal | Ramps, basic: 5 of 112 broke | 0 of 220 |
 | A loss in a fitted oscillation was absorbed by the oscillator | Its jump of phase is detected, as after a fault | `loss-after-oscillation` 80% | 92% |
-| A fall from above nominal, or in a swing, confirmed a small step or a lasting imbalance | It counts from nominal, and not from above the band | `slow-recovery-in-oscillation` 11 MW and `collapse-after-manual-shed` 15 MW with no loss | None |
+| A fall from above nominal, or in a swing, confirmed a small step or a lasting imbalance | After a fault it counts from nominal, and never from above the band. From nominal for every step, `small-loss-in-manual-shed` shed nothing | `slow-recovery-in-oscillation` 11 MW and `collapse-after-manual-shed` 15 MW with no loss | None |
 | An urgent frequency released any doubtful trip, also where a resistive fault had caused it | The trip needs odds of e^3, or e^8 after a fault | Small island, basic: 4 collapses with no loss in 215 `short_circuits` | None of those |
 | A size just after a clearing has heavy tails | Its bound is twice as wide for 0.5 s | `imitations` 701002213 and 701004222, basic: 122% and 124% | 107% and 112% |
 | Two unresolved steps 0.9 s apart were -60 and +73 MW | They merge at any distance | `short_circuits` 701004081, basic: 34 MW with no loss | None |

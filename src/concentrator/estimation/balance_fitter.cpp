@@ -242,6 +242,15 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
       equations[index - first].unread_drift_mw = mw;
     }
   }
+  // The ramp of a step before the fit is in that step's size, so it must not enter the next one.
+  for (std::size_t next = std::max<std::size_t>(first_step, 1); next < steps.size(); ++next) {
+    const PowerStep& step = steps[next - 1];
+    const SampleIndex ramp_end = is_ramp(step, steps[next]) ? steps[next].before_index : 0;
+    for (SampleIndex index = std::max(step.last_index + 1, first); index <= ramp_end; ++index) {
+      equations[index - first].unread_drift_mw +=
+          ShedSchedule::min_loss_mw / 2 / std::sqrt(ramp_end - step.last_index);
+    }
+  }
   std::vector<LevelJump> jumps;
   for (std::size_t step_index = first_step; step_index < steps.size(); ++step_index) {
     const PowerStep& step = steps[step_index];
@@ -250,11 +259,6 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
       equations[index - first].is_valid = false;
     }
     const bool starts_ramp = step_index + 1 < steps.size() && is_ramp(step, steps[step_index + 1]);
-    const SampleIndex ramp_end = starts_ramp ? steps[step_index + 1].before_index : 0;
-    for (SampleIndex index = std::max(step.last_index + 1, first); index <= ramp_end; ++index) {
-      equations[index - first].unread_drift_mw +=
-          ShedSchedule::min_loss_mw / 2 / std::sqrt(ramp_end - step.last_index);
-    }
     const bool is_gradual = starts_ramp || step.kind == PowerStep::Kind::unread;
     const bool has_jump = step.last_index > step.before_index;
     jumps.push_back(

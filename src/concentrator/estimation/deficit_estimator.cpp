@@ -183,17 +183,21 @@ double DeficitEstimator::measure_deviation_hz(SampleIndex last) const {
 bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw) const {
   const SampleIndex now = get_newest_index();
   const double inertia = swing_model_->get_inertia(now);
+  double highest_hz = schedule_.surplus_hz / 2;
   for (const PowerStep& step : steps_) {
+    if (step.kind != Kind::cleared || step.last_index <= before_index) {
+      continue;
+    }
+    highest_hz = 0;
     const SampleIndex end = std::min(step.last_index + schedule_.jump_count, now);
-    if (step.kind == Kind::cleared && step.last_index > before_index &&
-        inertia * (measure_deviation_hz(step.before_index) - measure_deviation_hz(end)) >
-            max_fall_share * mw * to_seconds((end - step.before_index) * sample_period)) {
+    if (inertia * (measure_deviation_hz(step.before_index) - measure_deviation_hz(end)) >
+        max_fall_share * mw * to_seconds((end - step.before_index) * sample_period)) {
       before_index = end;
     }
   }
   const double elapsed_s =
       std::min(to_seconds((now - before_index - 2) * sample_period), max_fall_time_s);
-  return elapsed_s > 0 && (std::min(measure_deviation_hz(before_index), 0.0) -
+  return elapsed_s > 0 && (std::min(measure_deviation_hz(before_index), highest_hz) -
                            get_trace().get_sustained_deviation_hz()) *
                                   inertia >
                               min_fall_share * mw * elapsed_s;
