@@ -47,7 +47,7 @@ The filter was off. Each row includes the kept rows above it. The columns are br
 | The further fall only from 0.4 s after a jump | 46 | 64 | 8 | No |
 | That, with the end-to-end fall | 45 | 59 | 7 | Yes |
 | The further fall only once a fault has cleared, and a trigger at 49.1 Hz | 31 | 61 | 4 | Yes |
-| A trigger at 49.44 Hz with no sign of a fault, as before | 33, as with it off | | 8, against 6 | No |
+| A trigger at 49.44 Hz with no sign of a fault, as before | 33, as with it off | | 8, against 6 | Yes: without it, recorded losses opened up to 0.3 s after 49.4 Hz |
 
 Suspending the fixed stages' advance cut the collapsed islands from 17 to 13. Without the 6% for failed relays once a fleet may have shed, 8 buses of 7,600 passed a
 fleet's cut, against 107.
@@ -62,6 +62,7 @@ fleet's cut, against 107.
 - **More evidence for *whole* after a second jump** removed none of six false openings. Those buses are too distant to see the clearing.
 - **Limiting a share to the lasting deficit,** for generation that returns in part, did not keep the order. A bus near the source reads that deficit a quarter too high.
 - **One trigger for every loss** left five relays to open after the fleet had replaced them, at 110%. A sure loss with no unit that others have begun to shed keeps an earlier one. For every sure loss, that over-shed a trip in a sag by 13%.
+- **A fleet's shed passed for a clearing,** so buses near the loss sized its swing, at up to 140%. The further fall does not count once the filter sees a shed.
 - If a line opens shortly before the last, the judged import can be 50 MW where the lasting imbalance is 79. No measurement of the island gives the former.
 
 ## The feeder's load in the filter

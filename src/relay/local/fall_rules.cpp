@@ -14,6 +14,9 @@ constexpr double emergency_share = 0.75;
 /// case it was a return, and a fleet is about to replace the relay.
 constexpr double believed_share = 0.6;
 
+/// A fault that lowers frequency by the fleet's hold within its own time removes more of the load.
+constexpr double min_fault_relief_share = 0.03;
+
 /// An emergency measures the RoCoF over this time.
 constexpr int emergency_count = count_samples(240ms);
 
@@ -88,6 +91,27 @@ Disturbance find_disturbance(const RuleContext& context) {
   return has_begun_by(onset) ? disturbance : Disturbance{onset, onset, onset};
 }
 
+/// Whether a fleet may be holding the loss or shedding it, or the fall may be that of a fault.
+bool may_be_held(const RuleContext& context, const Disturbance& disturbance) {
+  const BusMonitor& bus = context.bus;
+  const SampleIndex now = context.now;
+  // A dropout is no jump, and `get_clearing_index` has the gaps that a fault causes.
+  const bool has_second_jump =
+      bus.get_smooth_index() - disturbance.series_index > context.schedule.jump_count + 1 &&
+      bus.get_trace().get_point(bus.get_smooth_index() - 1).is_valid();
+  if (has_second_jump || now - bus.get_clearing_index() < ShedSchedule::lasting_loss_count) {
+    return true;
+  }
+  // The filter decides first.
+  if (context.candidate && context.candidate->belief.evidence > 0 &&
+      now - context.candidate->get_onset_index() + 1 < CutOffContract::overdue_count) {
+    return true;
+  }
+  return now - disturbance.onset_index <= CutOffContract::overdue_count &&
+         measure_relief_share(context, disturbance.series_index, now - context.schedule.jump_count,
+                              now) > min_fault_relief_share;
+}
+
 /// Whether the filter explains a deficit of `deficit_mw`, and so knows the size better.
 bool confirms_candidate(const RuleContext& context, double deficit_mw) {
   const std::optional<LossCandidate>& candidate = context.candidate;
@@ -140,11 +164,11 @@ std::optional<RuleResult> size_further_step(const RuleContext& context, double d
 std::optional<RuleResult> apply_emergency_rule(const RuleContext& context) {
   const auto& [bus, schedule, incident, candidate, now] =
       std::tie(context.bus, context.schedule, context.incident, context.candidate, context.now);
+  const bool is_answered = candidate && candidate->belief.evidence > 0 &&
+                           candidate->belief.compute_mean(&LossExplanation::shed_share) > 0.5;
   // While the filter follows a shed, it explains the swing.
   if (bus.get_low_count() == 0 || now - bus.get_smooth_index() <= schedule.jump_count ||
-      (candidate && candidate->is_filtered && candidate->is_sized() &&
-       candidate->belief.evidence > 0 &&
-       candidate->belief.compute_mean(&LossExplanation::shed_share) > 0.5)) {
+      (is_answered && candidate->is_filtered && candidate->is_sized())) {
     return std::nullopt;
   }
   const double fall_hz_per_s =
@@ -169,11 +193,11 @@ std::optional<RuleResult> apply_emergency_rule(const RuleContext& context) {
   }
   const double deficit_mw = measure_deficit_mw(
       context, disturbance, std::min(first + schedule.jump_count, now - schedule.jump_count), now);
-  // A resistive fault has the same deficit until it clears, and so has the swing of a step.
+  // A resistive fault has the same deficit until it clears, and so has the swing of any shed.
   const bool has_cleared =
       disturbance.clear_index - disturbance.onset_index > schedule.jump_count + 1;
   const bool has_outlasted_fault = now - disturbance.onset_index > CutOffContract::overdue_count;
-  const double later_fall_hz = is_new && (has_cleared || has_outlasted_fault)
+  const double later_fall_hz = is_new && !is_answered && (has_cleared || has_outlasted_fault)
                                    ? recovery_lead_s * deficit_mw / incident.model.get_inertia(now)
                                    : 0;
   const bool is_believed =
@@ -182,7 +206,10 @@ std::optional<RuleResult> apply_emergency_rule(const RuleContext& context) {
       candidate->belief.compute_mean([](const LossExplanation& loss) {
         return !loss.unit && loss.shed_share > 0 && loss.shed_share < CutOffContract::prompt_share;
       }) > 0.5;
-  if (!(fall_hz + later_fall_hz > (is_believed ? believed_share : emergency_share) * allowed_hz)) {
+  const bool is_unheld = fall_hz > schedule.emergency_fall_hz && incident.position_mw == 0 &&
+                         !may_be_held(context, disturbance);
+  if (!is_unheld &&
+      !(fall_hz + later_fall_hz > (is_believed ? believed_share : emergency_share) * allowed_hz)) {
     return std::nullopt;
   }
   if (is_believed) {

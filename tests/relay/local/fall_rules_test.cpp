@@ -22,9 +22,9 @@ class FallRules : public RuleFixture {
   }
 };
 
-TEST_F(FallRules, EmergencyOpensMostOfAnUnexplainedLossOnceTheHoldHasEnded) {
+TEST_F(FallRules, EmergencyOpensMostOfAnUnexplainedLossBeforeTheEndOfTheHold) {
   const RuleResult result = run_fall(apply_emergency_rule, 2s, 0.85).value_or(RuleResult());
-  EXPECT_NEAR(reading.deviation_hz, -0.68, 0.04);
+  EXPECT_GT(reading.deviation_hz, -0.6);
   // The fall shows 90 MW of 700, and the units that are left have that much less inertia.
   EXPECT_NEAR(result.position_mw, 0.8 * 80, 3);
   EXPECT_TRUE(result.has_missed_shed);

@@ -197,8 +197,7 @@ TEST(LocalDecision, ActsOnAFallThatNothingExplainsWithinItsImbalance) {
   for (const double hz_per_s : {0.1, 0.3, 0.6, 1.2, 2.0}) {
     UnmodelledBus bus;
     const double mw = bus.run_fall(hz_per_s).value_or(LocalStep()).mw;
-    // The breaker is open 0.3 Hz above the minimum.
-    EXPECT_GT(bus.deviation_hz - 0.065 * hz_per_s, -0.9) << hz_per_s;
+    EXPECT_GT(bus.deviation_hz, -0.62) << hz_per_s;
     EXPECT_GT(mw, 0.6 * 100 * hz_per_s) << hz_per_s;
     // Load damping adds 14 MW for each Hz.
     EXPECT_LE(mw, 100 * hz_per_s - 14 * bus.deviation_hz) << hz_per_s;
