@@ -66,6 +66,7 @@ the zone has a unit: its model sees an interpolated jump, which is smaller than 
 | A voltage that slid under a held loss was ignored after a trip, and silent load stayed reserved | The slide counts in a fault, and ends the reservation | `trip-after-held-loss`, basic, collapsed in the rig | Held in the rig; the study still collapses |
 | One coefficient for all lines made a source's line losses too certain | 20% of their change is added to its error | `relief_second` 701002102: 110.5% | Held |
 | The error of silent relays' load lowered the limit after they had been replaced | It counts only while they are reserved | 8 losses of 25 to 70 MW, basic: 86 to 89% | 6 hold |
+| Once a partial return was sized exactly, the limit left no room to fill the ranks below a cut-off relay | For that alone, it includes the returned generation, up to half of the safe surplus | `cut-off-relays-see-a-partial-return` broke the order | Held |
 | Frames waited at most 0.6 s for an overloaded fleet | 1 s, as long as a table arms a late relay | `severely-overloaded-relay-hosts`, full: a collapse | 48.71 Hz and 104% |
 
 Three attempts failed. To release a doubtful trip only after a matching fall of frequency removed the same collapses, but its wait of 100 ms took three station trips in 135 under 48.8 Hz.

@@ -172,6 +172,12 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                          incident_.phase == Phase::steady
                              ? 0
                              : add_tolerance(incident_.net.mean_mw + incident_.held_mw)};
+  // Any amount up to a loss that has partly returned is right. It is spent only to keep the order
+  // behind a cut-off relay, and only as far as its surplus is safe.
+  request.order_limit_mw += std::min(
+      incident_.recovered_mw, schedule_.get_safe_surplus_mw(estimator.get_swing_model().get_inertia(
+                                  estimator.get_newest_index())) /
+                                  2);
   if (!is_deficit_due(estimator)) {
     return request;
   }

@@ -138,6 +138,7 @@ void IncidentAccount::move_released_entries(SampleIndex index, Tally& tally) con
       add_loss(entry.step->before_index, entry.step->first_index, entry.mw, tally);
       tally.step_variance += std::pow(entry.step->size.sigma_mw, 2);
       tally.incident.release_index = release->second;
+      tally.incident.recovered_mw += entry.returned_mw;
     }
     return is_released || index - entry.step->first_index > ShedSchedule::incident_count;
   });
@@ -178,6 +179,7 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
     const double returned_mw = std::min(-mw, entry->mw);
     entry->is_remainder |= is_significant && returned_mw > entry->mw / 4;
     entry->mw -= returned_mw;
+    entry->returned_mw += is_significant ? returned_mw : 0;
     mw += returned_mw;
   }
   if (mw < 0 && (is_significant || step.kind == Kind::unread)) {

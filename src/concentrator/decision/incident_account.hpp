@@ -33,9 +33,10 @@ struct IncidentDeficit {
   double released_mw = 0;         ///< Without that surplus.
   double held_mw = 0;             ///< Losses that wait for their release.
   double optional_mw = 0;         ///< Imbalance that is shed only as far as frequency needs it.
-  double extra_mw = 0;     ///< The cut aims at this much more than `net`, within the tolerance.
-  double earlier_mw = 0;   ///< What rotors and governors were supplying before the first loss.
-  double returned_mw = 0;  ///< Load that has dropped and come back.
+  double extra_mw = 0;      ///< The cut aims at this much more than `net`, within the tolerance.
+  double earlier_mw = 0;    ///< What rotors and governors were supplying before the first loss.
+  double returned_mw = 0;   ///< Load that has dropped and come back.
+  double recovered_mw = 0;  ///< Generation of the released losses that had come back.
   UnreleasedLoss unreleased;
   bool is_clear = false;              ///< The newest released loss is the first, and near no fault.
   std::optional<std::uint32_t> unit;  ///< If the newest released loss is a trip.

@@ -8,6 +8,7 @@ namespace zomara {
 struct HeldStep {
   const PowerStep* step = nullptr;
   double mw = 0;
+  double returned_mw = 0;     ///< What later steps have undone of it.
   bool is_remainder = false;  ///< A later step has undone much of it, as a clearing does.
 };
 
