@@ -12,6 +12,8 @@ namespace {
 
 constexpr double switching_window_s = 2;
 
+}  // namespace
+
 double sum_load_steps_mw(const Scenario& scenario, const IslandRow* island, double start_s,
                          double end_s) {
   double sum_mw = 0;
@@ -23,8 +25,6 @@ double sum_load_steps_mw(const Scenario& scenario, const IslandRow* island, doub
   }
   return sum_mw;
 }
-
-}  // namespace
 
 double get_switched_load_mw(const Scenario& scenario, const RecordedIncident& incident,
                             double last_loss_s, double until_s) {

@@ -135,6 +135,22 @@ TEST_F(IslandVerdict, ScheduledLossInADeadIslandHidesNoCollapse) {
   EXPECT_TRUE(judge_run(scenario, record).is_collapsed);
 }
 
+TEST_F(IslandVerdict, EveryCommandedTripNeedsSurplusOrOverFrequencyInItsIsland) {
+  grid->units = {{.name = "G1", .bus = BusId{0}}, {.name = "G2", .bus = BusId{0}}};
+  const auto add_trip = [&](UnitId unit, double time_s) {
+    record.unit_commands.push_back({time_s, unit, /*is_trip=*/true});
+    record.losses.push_back({time_s, (*grid)[unit].name, 30});
+  };
+  add_trip(UnitId{0}, 40.3);
+  EXPECT_THAT(list_violation_kinds(), IsEmpty());
+  add_trip(UnitId{1}, 45);
+  EXPECT_TRUE(list_violation_kinds().contains("false_command"));
+  set_island_frequency(1, 44, 45, 50.5);
+  EXPECT_TRUE(list_violation_kinds().contains("false_command"));
+  set_island_frequency(0, 44, 45, 50.5);
+  EXPECT_FALSE(list_violation_kinds().contains("false_command"));
+}
+
 TEST_F(IslandVerdict, RejoiningEndsBothIncidents) {
   remove_last_opening();
   record.islands.push_back({42, 0, {BusId{0}, BusId{1}}, true, 0, -20});
