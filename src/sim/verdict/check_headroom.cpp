@@ -77,6 +77,24 @@ double get_step_deadline_s(const RecordIndex& run, double last_step_s) {
   return deadline_s + (has_new_fault ? table_max_age_s : 0);
 }
 
+/// True if `request` closed a breaker by `end_s` at a bus that was connected to `bus` both at the
+/// start and at the end of the hold time.
+bool has_closing_in_island(const RecordIndex& run, const CommandRow& request, BusId bus,
+                           double end_s) {
+  for (const CommandRow& later : run.record.commands) {
+    if (later.type == request.type && later.sent_s > request.sent_s &&
+        later.is_accepted.value_or(true)) {
+      end_s = std::min(end_s, later.sent_s);
+    }
+  }
+  return std::ranges::any_of(run.record.breakers, [&](const BreakerRow& row) {
+    return row.operation == BreakerOperation::close && request.sent_s < row.time_s &&
+           row.time_s <= end_s && !run.is_local_switching(row) &&
+           run.islands.is_connected(bus, run.get_bus(row.feeder), request.sent_s) &&
+           run.islands.is_connected(bus, run.get_bus(row.feeder), request.sent_s - certain_hold_s);
+  });
+}
+
 void check_completion(const RecordIndex& run, const CommandRow& request,
                       ViolationList& violations) {
   double end_s = get_step_deadline_s(run, request.received_s);
@@ -103,6 +121,7 @@ void check_completion(const RecordIndex& run, const CommandRow& request,
     const auto is_in_scope = [&](const BreakerRow* opening) {
       const BusId own_bus = run.get_bus(opening->feeder);
       return run.islands.find_island(own_bus, request.sent_s) == nullptr ||
+             has_closing_in_island(run, request, own_bus, end_s) ||
              run.is_steady(request.sent_s - certain_hold_s, request.sent_s, -band_margin_hz,
                            own_bus);
     };

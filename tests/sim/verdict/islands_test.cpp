@@ -169,6 +169,19 @@ TEST_F(IslandVerdict, RestoreDependsOnlyOnTheIslandOfTheOpenFeeders) {
   EXPECT_EQ(list_violation_kinds(), Kinds{"not_steady"});
 }
 
+TEST_F(IslandVerdict, RestoreThatClosesOneFeederMustCompleteItsIsland) {
+  for (auto& [island, row] : record.island_frequency) {
+    row.capacity_mw = 200;
+    row.headroom_mw = 100;
+  }
+  record.commands.push_back(
+      {.type = "restore", .sent_s = 71.2, .received_s = 71.3, .is_accepted = true});
+  EXPECT_FALSE(list_violation_kinds().contains("under_restore"));
+  record.breakers.push_back(
+      {72, 71.9, FeederId{6}, BreakerOperation::close, 2, 10, TripMode::operator_command});
+  EXPECT_TRUE(list_violation_kinds().contains("under_restore"));
+}
+
 TEST_F(IslandVerdict, RestoreNeedsTheLogOfItsOwnIslandOnly) {
   add_loss(43, 0, 10);
   add_opening(0, 43.2);
