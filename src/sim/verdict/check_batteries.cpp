@@ -66,14 +66,17 @@ void check_batteries_first(const RecordIndex& run, ViolationList& violations) {
   for (const RecordedIncident& incident : run.incidents) {
     const double time_s = get_settled_time_s(incident);
     const double headroom_mw = sum_battery_headroom_mw(run, incident, /*is_dependable=*/true);
-    if (headroom_mw == 0 || incident.is_interrupted || run.is_fleet_in_fallback(incident) ||
-        run.is_wide_area_down(incident.start_s, time_s)) {
+    if (headroom_mw == 0 || incident.openings.empty() || incident.is_interrupted ||
+        run.is_fleet_in_fallback(incident) || run.is_wide_area_down(incident.start_s, time_s)) {
       continue;
     }
     const double shed_mw = incident.get_shed_mw(time_s);
     // Load that drops after feeders have opened can only be answered by the batteries.
-    const double dropped_mw =
-        std::max(0.0, -get_switched_load_mw(run.scenario, incident, incident.get_last_loss_s()));
+    const double lasting_step_mw =
+        get_switched_load_mw(run.scenario, incident, incident.get_last_loss_s());
+    const double later_step_mw =
+        sum_load_steps_mw(run.scenario, incident.island, incident.openings.front()->time_s, time_s);
+    const double dropped_mw = std::max(0.0, -std::max(lasting_step_mw, later_step_mw));
     const double unused_mw =
         headroom_mw - dropped_mw - get_battery_relief_mw(run, incident, time_s);
     if (std::min(shed_mw, unused_mw) > get_shed_tolerance_mw(incident.deficit_mw)) {

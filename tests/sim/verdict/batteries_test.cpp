@@ -44,6 +44,15 @@ TEST_F(BatteryVerdict, RefusesFeederBesideBatteryThatCoversIt) {
   EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
+TEST_F(BatteryVerdict, AllowsUnusedHeadroomOnlyForLoadDropAfterFirstOpening) {
+  add_relief(41, 10);
+  add_load_step(40.5, -10);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  scenario.events.pop_back();
+  add_load_step(39.5, -10);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"battery_unused"});
+}
+
 TEST_F(BatteryVerdict, AllowsLateOpeningOnlyForEmptyingBattery) {
   add_relief(57, 20);
   add_relief(60, 10);
