@@ -18,8 +18,14 @@ constexpr Duration retry_interval = 500ms;
 constexpr Duration bus_summary_period = 100ms;
 /// The backup then holds the first program with its first step.
 constexpr Duration backup_time = 140ms;
-/// Longer than a program's idle timeout after a rotating outage and the longest fault.
-constexpr Duration settling_timeout = 150s;
+/// Longer than a program's idle timeout and the longest fault.
+constexpr Duration settling_timeout = 100s;
+/// The idle timeout may start only after a rotating outage.
+constexpr Duration outage_settling_timeout = 150s;
+
+bool has_rotating_outage(const Schedule& schedule) {
+  return std::ranges::count(schedule, Event::plan_outage, &ScheduledEvent::event) > 0;
+}
 
 /// The feeders' bus has one fully loaded machine. The other machines are on two more, in a chain.
 Grid make_grid(const Schedule& schedule) {
@@ -35,7 +41,7 @@ Grid make_grid(const Schedule& schedule) {
   for (Feeder& feeder : grid.feeders) {
     feeder.peak_mw = feeder_load_mw;
   }
-  if (std::ranges::count(schedule, Event::plan_outage, &ScheduledEvent::event) > 0) {
+  if (has_rotating_outage(schedule)) {
     grid.feeders[1].continuity_price = grid.feeders[0].continuity_price;
   }
   grid.dispatches[0].output_mw = {2, 1, 1, 1, 1};
@@ -108,8 +114,9 @@ class Run : TestCluster {
     backup_ = store;
     call_after(backup_time, [this] { backup_ = store; });
     History history{.schedule = schedule};
-    for (const GridTime end = now.grid + settling_timeout;
-         now.grid < end && !history.has_settled;) {
+    const Duration timeout =
+        has_rotating_outage(schedule) ? outage_settling_timeout : settling_timeout;
+    for (const GridTime end = now.grid + timeout; now.grid < end && !history.has_settled;) {
       while (!actions_.empty() && actions_.begin()->first <= now.grid) {
         actions_.extract(actions_.begin()).mapped()();
       }
