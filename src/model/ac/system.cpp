@@ -327,7 +327,7 @@ void BasicAcSystem<Real>::deenergize_islands() {
       bus.voltage_pu = bus.voltage_slope = Phasor();
       bus.motor.emf_pu = {.decay_per_s = bus.motor.emf_pu.decay_per_s};
       bus_speeds_pu_[index] = -1;
-      bus.was_dead = true;
+      bus.connected_capacitor_share = 0;
       // No time is integrated in a total blackout, in which motors come to rest.
       if (!simd::is_any_set(is_energized_)) {
         bus.motor.speed_pu = {};
@@ -390,10 +390,11 @@ void BasicAcSystem<Real>::update_bus_admittances() {
     bus.motor_current_scale = motor_mva * bus.tap_ratio * (1 / network_base_mva);
     bus.static_admittance_pu =
         pu_per_mva * Phasor(load_mw * (1 - bus.load.motor_share), -static_mvar);
-    Real capacitor_mvar = bus.capacitor_mvar;
-    if (bus.was_dead) {
-      capacitor_mvar *= simd::min(compute_mean(load_mw, bus.initial_load_mw), 1);
+    if (islands_[bus.island].has_machine) {
+      bus.connected_capacitor_share = simd::max(
+          bus.connected_capacitor_share, simd::min(compute_mean(load_mw, bus.initial_load_mw), 1));
     }
+    Real capacitor_mvar = bus.capacitor_mvar * bus.connected_capacitor_share;
     bus.linear_admittance_pu =
         bus.fault_admittance_pu +
         pu_per_mva * (motor_mva * motor.get_admittance_pu() + Phasor(0, capacitor_mvar));

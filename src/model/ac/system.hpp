@@ -183,7 +183,8 @@ class BasicAcSystem {
     Real injection_mw = 0;
     Real capacitor_mvar = 0;
     Real initial_load_mw = 0;
-    bool was_dead = false;  ///< Its capacitors have then tripped, and return with its load.
+    /// Capacitors trip when the bus is dead, and reconnect in proportion to its highest load since.
+    Real connected_capacitor_share = 1;
     Phasor fault_admittance_pu;
     BasicLoadParameters<Real> load;
     MotorState<Real> motor;

@@ -168,6 +168,21 @@ TEST_F(NetworkEventsTest, DeadBusIsReenergizedAndItsMotorsRestart) {
   EXPECT_NEAR(system.compute_load_factor(radial_bus), 1, 0.01);
 }
 
+TEST_F(NetworkEventsTest, ReconnectedCapacitorsStayConnectedAfterShed) {
+  constexpr BusId radial_bus{33};
+  AcSystem uninterrupted = make_system();
+  AcSystem reenergized = uninterrupted;
+  reenergized.set_open_lines(std::array<std::size_t, 1>{32});
+  reenergized.set_open_lines({});
+  for (AcSystem* system : {&uninterrupted, &reenergized}) {
+    advance_by(*system, 10);
+    system->set_load_mw(radial_bus, 0);
+    advance_by(*system, 5);
+  }
+  EXPECT_NEAR(std::abs(reenergized.get_voltage_pu(radial_bus)),
+              std::abs(uninterrupted.get_voltage_pu(radial_bus)), 1e-4);
+}
+
 TEST_F(NetworkEventsTest, VectorLanesAgreeWithScalarSystem) {
   AcSystem scalar = make_system();
   BasicAcSystem<simd::Float4> vector(make_typical_ac_parameters(grid, 50), point);
