@@ -29,6 +29,9 @@ class Governor {
 
   Real get_response_mw() const { return turbine_mw_.value; }
 
+  /// The output is continuous. `update_derivatives` must precede the next `advance_time`.
+  void set_turbine_time_s(double time_s) { turbine_mw_ = {turbine_mw_.value, 1 / time_s}; }
+
   void advance_time(Real step_s) {
     servo_mw_.advance_time(step_s);
     turbine_mw_.advance_time(step_s);

@@ -190,6 +190,7 @@ void BasicAcSystem<Real>::black_start_unit(UnitId unit) {
     lanes[lane] = {.unit = &data, .bus_voltage_pu = 1 / simd::get_lane(bus.tap_ratio, lane)};
   }
   connect_unit(to_index(unit), lanes);
+  units_[to_index(unit)]->has_black_start_governor = true;
   is_energized_ = bus.tap_ratio > 0;
   update_commitment();
 }
@@ -285,8 +286,24 @@ BasicLineFlow<Real> BasicAcSystem<Real>::compute_line_flow(std::size_t line) con
 }
 
 template <typename Real>
+void BasicAcSystem<Real>::revert_black_start_governors() {
+  for (std::size_t index = 0; index < units_.size(); ++index) {
+    std::optional<UnitState>& unit = units_[index];
+    const auto is_other_machine = [&](const std::optional<UnitState>& other) {
+      return &other != &unit && other && other->machine &&
+             buses_[other->bus].island == buses_[unit->bus].island;
+    };
+    if (unit && unit->has_black_start_governor && std::ranges::any_of(units_, is_other_machine)) {
+      unit->governor.set_turbine_time_s(constants_->units[index].turbine_time_s);
+      unit->has_black_start_governor = false;
+    }
+  }
+}
+
+template <typename Real>
 void BasicAcSystem<Real>::update_commitment() {
   simd::run_vectorized<Real>([&] {
+    revert_black_start_governors();
     std::vector<Wide> divider = network_->susceptance;
     kinetic_energy_mw_s_ = 0;
     for (IslandState& island : islands_) {

@@ -211,6 +211,7 @@ class BasicAcSystem {
     Real susceptance_pu = 0;  ///< On the network's base.
     Real kinetic_energy_mw_s = 0;
     Real damping_mw_per_pu = 0;
+    bool has_black_start_governor = false;
 
     Real get_output_mw() const { return setpoint_mw + governor.get_response_mw(); }
   };
@@ -238,6 +239,8 @@ class BasicAcSystem {
 
   void connect_unit(std::size_t index, std::span<const UnitConnection> lanes);
   void update_commitment();
+  /// Restores the turbine lag of each black-started unit whose island has another machine.
+  void revert_black_start_governors();
   void deenergize_islands();
   void detect_divergence();
   Phasor compute_driving_point_impedance_pu(BusId bus) const;

@@ -183,6 +183,28 @@ TEST_F(NetworkEventsTest, ReconnectedCapacitorsStayConnectedAfterShed) {
               std::abs(uninterrupted.get_voltage_pu(radial_bus)), 1e-4);
 }
 
+TEST_F(NetworkEventsTest, BlackStartGovernorRevertsWhenAnotherMachineSynchronizes) {
+  const auto identical_unit = to_id<UnitId>(grid.units.size());
+  AcParameters parameters = make_typical_ac_parameters(grid, 50);
+  parameters.units.push_back(parameters.units[0]);
+  point.output_mw.emplace_back();
+  AcSystem system(parameters, point);
+  for (std::size_t index = 0; index < grid.units.size(); ++index) {
+    system.trip_unit(to_id<UnitId>(index));
+  }
+  for (std::size_t index = 0; index < grid.buses.size(); ++index) {
+    system.set_load_mw(to_id<BusId>(index), 0);
+  }
+  system.black_start_unit(UnitId{0});
+  system.advance_time(0);
+  system.synchronize_unit(identical_unit);
+  system.set_load_mw(grid.units[0].bus, 10);
+  advance_by(system, 1);
+  const double expected_mw = system.get_unit_mw(identical_unit);
+  ASSERT_GT(expected_mw, 0.1);
+  EXPECT_NEAR(system.get_unit_mw(UnitId{0}), expected_mw, 0.05 * expected_mw);
+}
+
 TEST_F(NetworkEventsTest, VectorLanesAgreeWithScalarSystem) {
   AcSystem scalar = make_system();
   BasicAcSystem<simd::Float4> vector(make_typical_ac_parameters(grid, 50), point);
