@@ -82,7 +82,7 @@ The buses that still stay closed are beside other stations, where a loss of 42 t
 
 ## Result
 
-These are the harness's counts with the filter on, on seeds that guided the work. No fresh seeds were run.
+These are the harness's counts with the filter on, on seeds that guided the work.
 
 | With no network | Before | After |
 |---|---|---|
@@ -90,3 +90,15 @@ These are the harness's counts with the filter on, on seeds that guided the work
 | Those with a relay closed within 60% | 29 | 20 |
 | Faults with no loss that open, of 260 | 14 | 11 |
 | Splits, with the filter off afterwards | 67 of 200, 22 collapsed | 61 of 240, 13 collapsed |
+
+On fresh seeds from 702,100,000, with the filter on:
+
+| With no network | Before | After |
+|---|---|---|
+| Trips at a clearing, of 137 | 45 broken, 9 collapsed | 22 broken, 1 collapsed |
+| Splits, of 200 | 73 broken, 15 collapsed | 57 broken, 4 collapsed |
+| `blackout`, of 200, with and without backup trip | 2 and 2 | 1 and 2 |
+| Faults with no loss that open, of 263 | 7 | 10, of which 1 collapsed |
+
+The last row is a regression. Four of the ten were the fall rule, on a swing just below the steady band. Requiring 49.7 Hz after a fault then left 8, on these same
+seeds, and the collapse. That one opened before too, but the emergency's short window after a clearing now opens more.

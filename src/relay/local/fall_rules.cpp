@@ -246,6 +246,12 @@ std::optional<RuleResult> apply_fall_rule(const RuleContext& context) {
     }
     disturbance = {onset, onset, onset};
   }
+  // A fault's swing can last just below the steady band. The smallest promised loss has by now
+  // lowered frequency by half of the hold.
+  if (disturbance.clear_index - onset > context.schedule.jump_count + 1 &&
+      context.bus.get_level_hz() > -context.schedule.hold_fall_hz / 2) {
+    return std::nullopt;
+  }
   const double mw = measure_peak_deficit_mw(context, disturbance);
   const double min_mw = ShedSchedule::undersized_share * context.get_standalone_mw();
   // A resistive fault or returning generation leaves frequency low too, but no deficit. A line's
