@@ -67,5 +67,5 @@ of the clock. A stall between the last reading and the system call remains possi
 ## Ranks skipped at a failover
 
 Eight runs killed or stopped a gateway 20 to 110 ms after the loss. None skipped a rank; four that were timed took over in 5 to 33 ms. Only a
-takeover of over 0.14 s does, as in [trip-at-gateway-failover.md](trip-at-gateway-failover.md). That is not fixed: by then the fleet is replacing
+takeover of over 0.14 s does, as in [trip-at-gateway-failover.md](bugs/trip-at-gateway-failover.md). That is not fixed: by then the fleet is replacing
 those feeders, and a late write would add to the replacement. The expected failure that asked for such a write now asserts that there is none.

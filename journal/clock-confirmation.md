@@ -1,7 +1,7 @@
 # Hosts that start with the same wrong UTC
 
 **Problem.** A host kept its sample clock once any other host had shared it. Hosts with one wrong time source therefore kept a wrong date, after
-UTC was corrected, until somebody restarted them. See [wrong-utc-at-start.md](wrong-utc-at-start.md).
+UTC was corrected, until somebody restarted them. See [wrong-utc-at-start.md](bugs/wrong-utc-at-start.md).
 
 | Option | Result |
 |---|---|

@@ -1,7 +1,7 @@
 # Telling a local opening from a simultaneous trip
 
 **Problem.** A crew or a protection that opened a breaker within 0.16 s of its trip was logged as that trip, and `restore --all` closed it.
-[local-opening-after-trip.md](local-opening-after-trip.md) shows that the contacts, the counter and the load cannot separate the two.
+[local-opening-after-trip.md](bugs/local-opening-after-trip.md) shows that the contacts, the counter and the load cannot separate the two.
 
 | Option | Wrong closings | Cost |
 |---|---|---|

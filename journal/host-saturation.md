@@ -90,4 +90,4 @@ cores supplied far less than that. With 900 relays, 4 of 8 broke and the ninth d
 while three coordinators built models: rounds skipped 11 healthy ranks.
 
 A concentrator cannot tell reports that are 130 ms late from a crash. If it waited, 46 relays that crash at the trip would delay the whole shed, and a relay that
-gets no CPU cannot open in any case. Rounds now include a relay whose reports alone are late: [late-reports.md](late-reports.md).
+gets no CPU cannot open in any case. Rounds now include a relay whose reports alone are late: [late-reports.md](bugs/late-reports.md).

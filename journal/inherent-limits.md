@@ -19,7 +19,7 @@ every node and need different actions.
 
 Two are choices, and lose no opening. A relay keeps the details of 256 unacknowledged openings a breaker, and logs older
 ones without them. Reaching that takes 256 closings with no commit, and Zomara closes nothing while the log is
-incomplete. A finite store needs some capacity; see [full-audit-refusals.md](full-audit-refusals.md).
+incomplete. A finite store needs some capacity; see [full-audit-refusals.md](bugs/full-audit-refusals.md).
 
 ## Device histories that give the same inputs
 

@@ -22,7 +22,7 @@ In `large-loss-at-weak-bus` the oracle also passes the minimum, at 48.60 Hz.
 |---|---|
 | `protection` 160010007, 160020190, 160030160; `relief` 160030167; `corner_cases` 160020021; `unstable-grid` | Units trip on their own protection before the first loss, and before any feeder opens. No promise allows an earlier shed |
 | `events_faults` 160030092, `large-loss-at-low-voltage` | The load drop alone collapses the grid, also with the loss removed. The machines already swing apart at the loss, so no flow locates it |
-| `corner_cases` 160010006 | Three trips; fixed in [event-just-after-trip](event-just-after-trip.md) |
+| `corner_cases` 160010006 | Three trips; fixed in [event-just-after-trip](bugs/event-just-after-trip.md) |
 
 Each of these ran in the same harness, and none was adopted.
 

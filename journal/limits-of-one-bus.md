@@ -6,7 +6,7 @@ These failures of a cut-off relay stay open. The figures are from a harness with
 moved the expected inversions in 48 momentary cessations only from 11.4 to 10.6. The rest open at the deadline, where the fit takes
 the return for a shed. Priors that favour a return gave 8.0, but raised missed openings in 32 lasting losses from 4.5 to 5.5.
 Rejecting every signature with an error above 1.1 shed 153% in `cut-off-relays-open-late`, because relays then opened after
-their replacements. That case is [fixed](gradual-return-taken-for-a-shed.md), and `cut-off-relays-shed-for-returning-generation` shows what remains.
+their replacements. That case is [fixed](bugs/gradual-return-taken-for-a-shed.md), and `cut-off-relays-shed-for-returning-generation` shows what remains.
 
 **A drifting sensor.** With no network, 90 MW lost over 10 s took frequency to 49.66 Hz with no jump, no opening, and under 1% of
 voltage change at some buses, which local switching also causes. A drift gives such a bus the same samples. One must open and

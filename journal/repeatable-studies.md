@@ -21,7 +21,7 @@ glibc does not promise equal results with and without FMA, so the documentation 
 ## The protocol
 
 **Problem.** Every latency came from one sequence, and time 0 was whenever the relays were armed: 3.38 to 6.88 s after the plant's start in the
-328 scenario files. One more message moved time 0, and with it the noise at every event ([noise-hides-known-failures.md](noise-hides-known-failures.md)).
+328 scenario files. One more message moved time 0, and with it the noise at every event ([noise-hides-known-failures.md](bugs/noise-hides-known-failures.md)).
 
 **Fix.** Each node, link and type of message has its own stream, and time 0 is at `warm_up_s`. The default is 5.08 s, the commonest value
 and seed 1's. Every other file states the value that it had, so its plant is the same bit for bit until a breaker opens.

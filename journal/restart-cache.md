@@ -13,5 +13,5 @@ A concentrator with no table and model discards its samples, so a small loss was
 The files carry a hash, are written on another thread, and the table is ignored after 20 s. They are used only after 0.7 s of steady reports, because a summary would
 stop relays that are already shedding alone. Cached slices are never forwarded to relays.
 
-**Left for [a later fix](servers-stop-between-rounds.md).** If every server stops 0.5 to 1 s after a trip, between two rounds, the shed can stay short (`faults` 70002099, 70002858, 70003058). The contract covers
+**Left for [a later fix](bugs/servers-stop-between-rounds.md).** If every server stops 0.5 to 1 s after a trip, between two rounds, the shed can stay short (`faults` 70002099, 70002858, 70003058). The contract covers
 a total outage only from before the trip, but the independent checker flags it, so the profile still draws it.

@@ -26,13 +26,13 @@ An order lists the requests that it fulfils, and each opening of a restore's sco
 
 - A refused repeat that had added an opening used to stop the accepted restore. Now only that opening leaves the scope.
 - A breaker that a crew closed after a restore had ended is no longer counted for it.
-- The first step gets one attempt, not four; see [briefly-operable-breaker.md](briefly-operable-breaker.md).
+- The first step gets one attempt, not four; see [briefly-operable-breaker.md](bugs/briefly-operable-breaker.md).
 
 ## Checks
 
 The 123 unit tests of the old code passed with only their accessors changed. For the migration, `tests/data/switching/generate`
 compiles the switching code of three releases, stops it in 13 situations, and records the state and how that code went on. The
-migrated state switches the same feeders in the same order, with the same answers, in all 39. [switching-explorer.md](switching-explorer.md) has the exploration.
+migrated state switches the same feeders in the same order, with the same answers, in all 39. [switching-explorer.md](bugs/switching-explorer.md) has the exploration.
 
 Formats 1 and 2 do not say which openings a waiting repeat added. If that repeat is refused, the migrated restore drops its whole scope, as the old code did.
 

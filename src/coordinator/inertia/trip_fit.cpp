@@ -20,7 +20,7 @@ constexpr double second_pass_inertia_error = 0.15;
 
 constexpr double max_misfit = 1.5;
 /// A load step or a second loss at the trip imitates another inertia. Each sigma is conservative,
-/// so an undisturbed trip stays under this (journal/load-step-in-a-trip.md).
+/// so an undisturbed trip stays under this (journal/bugs/load-step-in-a-trip.md).
 constexpr double max_step_sigmas = 2.2;
 /// A fit further from the nameplates than this is wrong itself.
 constexpr double min_plausible_factor = 0.6;

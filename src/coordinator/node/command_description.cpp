@@ -172,6 +172,7 @@ struct DescriptionVisitor {
 
   std::string format_substations(const std::vector<BusId>& buses) const {
     std::vector<std::string> names;
+    names.reserve(buses.size());
     for (const BusId bus : buses) {
       names.push_back(get_name(bus));
     }

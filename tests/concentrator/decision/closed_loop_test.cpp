@@ -20,8 +20,10 @@ TEST(ClosedLoop, RelievesALossWithNoUnitWithinTheGoal) {
 }
 
 TEST(ClosedLoop, RecoversFromARampOfUndetectedStepsWithNoMeters) {
+  constexpr int step_count = 43;
   std::vector<std::string> steps;
-  for (int index = 0; index < 43; ++index) {
+  steps.reserve(step_count);
+  for (int index = 0; index < step_count; ++index) {
     steps.push_back(
         fmt::format("{{at_s = {:.1f}, type = 'generation_loss', substation = '{}', mw = 3.457}}",
                     1 + 0.1 * index, index % 2 == 0 ? "S33" : "S20"));
