@@ -43,7 +43,7 @@ double measure_earlier_mw(const DeficitEstimator& estimator, SampleIndex index) 
     return step.first_index <= index && index - step.first_index < ShedSchedule::incident_count &&
            (step.follows_fault || std::abs(step.size.mean_mw) > 2 * estimator.get_resolution_mw());
   });
-  if (follows_step || first < means.get_oldest_index()) {
+  if (follows_step || first < means.get_oldest_index() || index > means.get_newest_index()) {
     return 0;
   }
   const SwingModel& model = estimator.get_swing_model();
