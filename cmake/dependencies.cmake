@@ -9,6 +9,7 @@ find_package(Eigen3 3.4 REQUIRED NO_MODULE)
 # with rsqrtps, whose result differs between vendors, and orders a product's sums by the cache size.
 target_compile_definitions(Eigen3::Eigen INTERFACE EIGEN_FAST_MATH=0 EIGEN_NO_CPUID)
 find_package(fmt REQUIRED)
+find_package(mimalloc REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)

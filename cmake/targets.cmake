@@ -34,6 +34,26 @@ function(zomara_add_program name)
   install(TARGETS ${name})
 endfunction()
 
+# zomara_add_static_program(NAME LIBRARY_NAME...) declares a statically linked daemon, which takes
+# half the memory and starts faster (journal/two-core-cluster.md). The library targets would bring
+# their shared dependencies, so this names their archives instead.
+function(zomara_add_static_program name)
+  if(NOT TARGET zomara_static_libraries)
+    add_library(zomara_static_libraries OBJECT ${PROJECT_SOURCE_DIR}/apps/static/libraries.cpp)
+    target_link_libraries(zomara_static_libraries PRIVATE zomara_options)
+  endif()
+  zomara_add_program(${name} zomara_static_libraries)
+  target_include_directories(${name} SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/generated)
+  foreach(library ${ARGN} runtime bus transport config protocol input core)
+    target_link_libraries(${name} PRIVATE $<TARGET_FILE:zomara::${library}>)
+    add_dependencies(${name} zomara_${library})
+  endforeach()
+  target_link_libraries(${name} PRIVATE protobuf-lite sodium csv)
+  # At one fixed address all processes share the processor's branch history, which saves 15% of a
+  # relay's time in an incident. The stack and the heap are still randomized.
+  target_link_options(${name} PRIVATE -static -Wl,--wrap=dlopen,--gc-sections)
+endfunction()
+
 # zomara_add_test(NAME [CONCURRENT] LIBRARY...) declares build/tests/NAME_test, with the CTest label
 # NAME. Test suites whose names end in RealTime start real processes, so CTest runs them alone, or
 # with CONCURRENT one for each 8 jobs.

@@ -38,9 +38,10 @@ It found these faults in the previous logic, all now fixed:
 | A crash before a pulse is saved, and another command replaces the one that began it | The coil stayed on | The successor resets both coils |
 | An empty disk, an unread cycle, and a failover before the inherited baseline is saved | The opening was never counted | An unknown count is unsaved until that baseline is. Waiting only while the counter was ahead left 7 histories |
 
-**Still open.** With a counter, 2 of the 14 million histories lose an opening from the log: a host starts with an empty disk, its gateway dies
-before it has saved the leader's baseline, and a crew closes and opens the breaker during the failover. None closes a breaker wrongly. A successor
-without a baseline should ask the leader for one. The test is `KnownIssueDeviceHistory`.
+**The last two histories.** With a counter, 2 of the 14 million lost an opening from the log: a host starts with an empty disk, its gateway dies
+before it has saved the leader's baseline, and a crew closes and opens the breaker during the failover. The successor took its count from the process bus,
+and so never asked the leader. A gateway that starts with no baseline now always asks, and the answer replaces a baseline that it has taken meanwhile.
+It reports no counter until then, because the report would overwrite the leader's. This replaces the last fix in the table, which covered only unknown counts. With three disturbances, the six wirings that have a counter now break no invariant.
 
 Eight faults that are planted around the shipped code are each found with two disturbances.
 

@@ -47,7 +47,14 @@ A review found three orders of frames that these rules got wrong. Each turned a 
 | The slower network's frame, after a backward step of the clock | It had the later `t` | A frame that continues its own network, with a lower `stNum`, is never newer |
 
 Rejecting every earlier `t` needs no history, but one frame dated in the future would then lock a device out. A state is not kept if its `t` is flagged or over a year
-old, because a device with no clock can repeat both numbers at each start. A recording of states that the gateway never saw still passes for a restart.
+old, because a device with no clock can repeat both numbers at each start.
+
+A recording of states that the gateway never saw also passed for a restart. A real restart follows the last accepted frame, so a valid `t` from before that frame's
+arrival is now refused. The gateway's clock is the reference, so a frame dated in the future locks nothing out. A device whose clock goes back at a restart, with no flag, sends the same
+frames as a recording. It is refused too: an unknown breaker raises an alarm and is never closed, whereas a recording could show a closed or worked-on breaker as shed.
+
+A failed device is still believed until `timeAllowedToLive`. Its silence is that of a healthy device between two frames. Making a close wait for the next frame would
+only work with a short `MaxTime`, where the exposure is short anyway, and a close to a failed device operates nothing.
 
 A flagged frame from the publisher's own address ends its values at once, because a device in test mode goes on changing state. One from
 another address changes nothing, so a test set disarms no feeder.

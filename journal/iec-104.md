@@ -79,5 +79,10 @@ From the manual alone, on real processes with simulated devices, and with IEC 10
 Four masters then had all 21 openings and closings of the log, with its times, after a trip beside three busy processes, a kill of the leader 0.25 s later,
 a pause of 5 s, and a kill of every coordinator. One of them changed coordinator every 0.2 s, and one first connected at the end.
 
-The remaining ways to lose an event were accepted. A queue holds over twice the log's capacity, and its overflow is counted. An archive keeps the
-entry in its file. A late alarm needs a store outage of over a minute and then a restart before delivery, and its state is still sent. `KnownIssueIec104` has the last two, and the merged raisings.
+A queue holds over twice the log's capacity, and its overflow is counted. Three more ways to lose an event at a restart were first accepted, and then closed:
+
+| Loss | Fix | Rejected |
+|---|---|---|
+| The middle of three quick raisings | A record lists its last 16 transitions | One record for each raising: an intermittent condition would fill the history |
+| An alarm that was stored over a minute late | Each transition has the time of its write. This also ends the repeats of a minute of alarms | One write time for the record: a clearing would replay a raising from hours before |
+| An archived log entry | A trim stops at the oldest master's cursor | Waiting without a limit: a removed master would fill the log, which then refuses openings |

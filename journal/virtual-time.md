@@ -126,3 +126,46 @@ Two changes were timed beside the unchanged program, four times each on 10 scena
 | mimalloc preloaded | 4.0, 4.3, 4.4, 5.1 |
 
 Neither differs by more than the noise, so neither was kept.
+
+## After the measured decision
+
+The goal was a third of `c057425`'s cost, or 0.86 core-seconds for a `protection` scenario. It was **missed**: a scenario costs 1.4 to 1.9 times that release's.
+These are core-seconds for `sweep --count 4 --jobs 1`, with all three programs running at once on a busy AMD EPYC VM. The last two columns also differ in the decision.
+
+| First seed | `c057425` | `9bd5127` | `0dc885e` |
+|---|---|---|---|
+| 906100000 | 10.4 | 19.5 | 14.4 |
+| 906100010 | 10.5 | 26.6 | 20.3 |
+| 906100020 | 10.7 | 31.4 | 17.1 |
+
+With all 32 cores of another machine busy, `c778d18` cost 1.6 to 2.5 times as much as that release: see [performance.md](../docs/performance.md#the-cost-of-a-sweep).
+
+A sweep's threads wait for nothing, and each takes the next seed, so its tail is one scenario. All of the time is computation:
+
+| Part, by `perf`, before the last row of the next table | Share |
+|---|---|
+| Training: three builds for each scenario, on average | 31% |
+| Compressing, hashing and parsing the models | 14% |
+| Relays' samples, of which loss filters have 7% | 17% |
+| Concentrators | 13% |
+| Frames of reports | 7% |
+| Relays' other messages | 5% |
+| Plant | 2% |
+
+**The limit.** Models alone take about 1.9 core-seconds, which is twice the goal. Their largest part, the AC solver, already uses 16 lanes, and we count it within a factor of 3 of the vector units' rate.
+The goal needs fewer trials or fewer builds, and each changes the decision.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| mimalloc | 23.5 to 23.0 s for two scenarios | Yes, for the next row |
+| Its huge pages | 23.0 to 19.7 s | Yes |
+| It keeps freed pages | 6.3 to 6.1 s for one scenario, which is within the noise | Yes |
+| The decision's state and traces join the prefetch list; the latched position is cached | Ten functions fell from 15% of the profile to 4%, with the huge pages | Yes |
+| Bit fields are coded a word at a time | Writing tables fell from 2.4% of the profile to 1.3% | Yes |
+| AVX-512 for the loss filter, with a vectorized transition | `blackout`: 17% slower, because g++ shuffled the rows; 2 to 3% faster once it did not | No |
+| Half of each symmetric matrix in training; no clearing of unused buffers | 3% by the profile. Whole runs moved by -15 to +9% | Yes |
+
+The kept changes left the results of four scenarios of three profiles, and the records of two more, identical.
+
+**Not built: models that train when a relay first reads them.** Most later models are never read, so this would save about a third. But a model's size decides its transfer, and its failed trials decide
+its sources. A study would have to guess both, and would no longer run what a deployment runs.

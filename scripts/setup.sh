@@ -5,7 +5,8 @@ build_packages=(
   cmake g++ ninja-build pkgconf protobuf-compiler etcd-client etcd-server
   libboost-dev libcli11-dev libcsv-dev libeigen3-dev libfmt-dev libgrpc++-dev libprotobuf-dev
   libsodium-dev libspdlog-dev libsqlite3-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
-  libabsl-dev libcurl4-openssl-dev libmodbus-dev libpugixml-dev prometheus-cpp-dev tzdata zlib1g-dev
+  libabsl-dev libcjose-dev libcurl4-openssl-dev libjansson-dev libmodbus-dev libpugixml-dev
+  libmimalloc-dev prometheus-cpp-dev tzdata zlib1g-dev
 )
 # The console is bundled with npm. Debian's package conflicts with other builds of Node.js.
 if ! command -v node >/dev/null || ! command -v npm >/dev/null; then

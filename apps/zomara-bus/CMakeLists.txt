@@ -1,1 +1,5 @@
-zomara_add_program(zomara-bus zomara::runtime)
+if(ZOMARA_SANITIZERS)  # Sanitizers need dynamic linking.
+  zomara_add_program(zomara-bus zomara::runtime)
+else()
+  zomara_add_static_program(zomara-bus)
+endif()

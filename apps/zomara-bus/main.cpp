@@ -28,8 +28,7 @@ class BusDaemon {
       return;
     }
     const std::array threads = {std::jthread(std::bind_front(&Gateway::serve_inbound, &gateway_)),
-                                std::jthread(std::bind_front(&Gateway::serve_notices, &gateway_)),
-                                std::jthread(std::bind_front(&Gateway::serve_reports, &gateway_))};
+                                std::jthread(std::bind_front(&Gateway::serve_outbound, &gateway_))};
     ControlChannel control(config_, clock_.get_now().grid);
     PeriodicTimer timer(heartbeat_period);
     while (!is_stop_requested()) {

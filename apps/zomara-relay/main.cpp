@@ -4,9 +4,7 @@
 #include "sim/baselines/rocof_scheme.hpp"
 
 int main(int argc, char** argv) {
-  // Before any thread starts, because its whole stack would be locked too.
-  constexpr std::size_t resident_heap_size = 384 << 10;
-  zomara::make_memory_resident(resident_heap_size);
+  zomara::make_memory_resident();
   return zomara::run_daemon(argc, argv, zomara::Role::relay, [](const zomara::NodeConfig& config) {
     zomara::serve_relay(config, zomara::make_rocof_scheme);
   });

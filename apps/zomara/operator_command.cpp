@@ -27,7 +27,7 @@ void install_what_if(CLI::App& app, int& exit_code) {
                                  "Start from this dispatch, not from the live state");
   builder.command.footer("Exit status: 0 if covered, 1 if not, 2 for bad input or no answer.");
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
-    const Json result = session.get_client().post_json("/what-if", arguments.body);
+    const Json result = session.get_client().post_slow_json("/what-if", arguments.body);
     session.print_response(result, format_what_if);
     return result.at("state") == "covered";
   });

@@ -45,7 +45,7 @@ void sign_table(benchmark::State& state) {
     outbox.clear();
     send_table(config, leader.get_state(), leader.get_fleet().get_feeders(), models.get(), outbox);
   }
-  for (const auto& [destination, message] : outbox) {
+  for (const auto& [destination, message, fragment] : outbox) {
     state.counters["slice_bytes"] += destination.index == 0 ? message->ByteSizeLong() : 0;
   }
 }

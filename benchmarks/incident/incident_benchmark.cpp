@@ -132,7 +132,7 @@ class RecordedFleet {
     if (index == 0) {
       inputs.push_back(std::move(input));
     }
-    for (const auto& [destination, message] : outbox) {
+    for (const auto& [destination, message, fragment] : outbox) {
       if (destination.role == Role::concentrator) {
         deliver_input(destination.index, {now_, {Role::concentrator, index}, message});
       } else if (message->has_incident_summary()) {

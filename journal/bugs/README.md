@@ -16,6 +16,7 @@ Each has a cause, a fix and the attempts that failed.
 - [`store_rolled_back` was missing just after a restore](rollback-alarm-late.md)
 - [`systemctl stop` left nodes running](stop-without-supervisor.md)
 - [`zomara audit` printed no entry during an archive](listing-during-archive.md)
+- [The first loads of relays that started late were shed as losses](first-loads-taken-for-losses.md)
 - [A backup from a full store was restored, and the store never started](backup-with-space-alarm.md)
 - [A backup waited 10 minutes for a paused member](backup-of-paused-member.md)
 - [A blackout showed a recovery, connected load and faulty sensors](blackout-figures.md)

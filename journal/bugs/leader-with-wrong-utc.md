@@ -23,5 +23,10 @@
   adopted at a start. All must be rewound in one write, without losing the tables that logged openings refer to. That was not attempted.
 - **Fourth fix:** A leader that finds the newest table over 4 s ahead replaces the recent tables and orders by one expired copy, in one write. The tables that
   the log names are in another stream, and stay. Shifting each record in memory was rejected: the streams are trimmed separately, so a reader could not tell which orders to shift.
-  Test: `TablesContinueAfterARestartWithAnEarlierClock`; it has not run on real processes. The load history has a gap until the wrong date, and an opening
-  with that date still blocks restore (`KnownIssueFutureIncident`).
+  Test: `TablesContinueAfterARestartWithAnEarlierClock`; it has not run on real processes. The load history has a gap until the wrong date.
+- **Fifth fix:** An opening or a unit trip with such a date blocked restore until then. Reading the code showed more of the kind: no incident was recorded,
+  the interval between steps blocked manual sheds, a running order never expired, and an alarm's record took each new occurrence for its own.
+  - A misdated opening or trip counts as happening when the coordinator's contact with the fleet began. Messages pass only between equal clocks, so it was no later.
+    The 30 s and the reading of every breaker then apply. Ignoring it was rejected, because restore could then precede those readings. The log keeps its dates.
+  - The leader rewinds the switching state and the current alarms, and ends the open incident. Programs and orders of that time expire, so nothing closes on an old request.
+  - Tests: `*AfterARestartWithAnEarlierClock`, on the mock cluster only. When the wrong date arrives, an opening that is still a breaker's last looks recent for 30 s. That only delays closings.

@@ -7,10 +7,11 @@
 
 namespace zomara {
 
-/// A square of `side_count` by `side_count` substations, each with two feeders of uneven load.
+/// A square of `side_count` by `side_count` substations, with feeders of uneven load.
 /// Every fifth has a unit, and the first unit gives a tenth of the load. Only every
 /// `feeder_stride`-th bus has feeders.
-inline Grid make_lattice_grid(std::uint32_t side_count, std::uint32_t feeder_stride = 1) {
+inline Grid make_lattice_grid(std::uint32_t side_count, std::uint32_t feeder_stride = 1,
+                              std::uint32_t breaker_count = 2) {
   const Grid example = load_grid();
   Random random(side_count);
   Grid grid{.dispatches = {{.name = "peak"}}};
@@ -25,11 +26,11 @@ inline Grid make_lattice_grid(std::uint32_t side_count, std::uint32_t feeder_str
     if (has_feeders) {
       grid.substations.push_back({name, BusId{bus}});
     }
-    for (std::uint32_t breaker = 0; has_feeders && breaker < 2; ++breaker) {
+    for (std::uint32_t breaker = 0; has_feeders && breaker < breaker_count; ++breaker) {
       const std::string feeder = fmt::format("F{}", grid.feeders.size());
       grid.substations.back().feeders.push_back(to_id<FeederId>(grid.feeders.size()));
       grid.feeders.push_back({feeder, feeder, substation, breaker, BusId{bus},
-                              random.draw_uniform(0.5, 4), 100, "residential",
+                              random.draw_uniform(0.5, 4) * 2 / breaker_count, 100, "residential",
                               static_cast<double>(random.draw_index(4))});
       load_mw += grid.feeders.back().peak_mw;
     }

@@ -12,11 +12,13 @@ import { Shell } from "./shell";
 
 function App() {
   const [session, setSession] = useState<Session>();
-  const signOut = useCallback(() => {
+  const [signOutCause, setSignOutCause] = useState<string>();
+  const signOut = useCallback((cause?: string) => {
+    setSignOutCause(cause);
     clearToken();
     setSession(undefined);
   }, []);
-  if (!session) return <SignInPage onSignIn={setSession} />;
+  if (!session) return <SignInPage signOutCause={signOutCause} onSignIn={setSession} />;
   return (
     <SessionContext.Provider value={session}>
       <CommandProvider>

@@ -10,6 +10,8 @@ export interface Session {
   client: ApiClient;
   account: string;
   role: Role;
+  /** A Unix time, or infinity for a local account. */
+  expiryS: number;
   grid: Grid;
   initialStatus: TimedStatus;
   /** The coordinators at the first sign-in since the page loaded. */
@@ -34,11 +36,11 @@ export const useSession = () => useRequiredContext(SessionContext);
 export const useStatus = () => useRequiredContext(StatusContext);
 
 /** Checks the token, and stores it and the coordinators' addresses until the browser tab closes. */
-export async function openSession(token: string): Promise<Session> {
-  const urls = JSON.parse(sessionStorage.getItem("coordinator_urls") ?? "[]") as string[];
-  const client = new ApiClient(location.origin, token, urls);
+export async function openSession(token: string, expiryS?: number): Promise<Session> {
+  const client = new ApiClient(location.origin, token, loadCoordinatorUrls());
   const initialStatus = addViewTime(await client.readStatus());
   const grid = await client.readJson<Grid>("/grid", { feeder_limit: 0 });
+  if (token !== loadToken()) sessionStorage.setItem("expiry_s", String(expiryS ?? Infinity));
   sessionStorage.setItem("token", token);
   saveCoordinatorUrls(initialStatus.status.coordinator_urls);
   initialCoordinatorUrls ??= initialStatus.status.coordinator_urls;
@@ -46,10 +48,15 @@ export async function openSession(token: string): Promise<Session> {
     client,
     account: initialStatus.status.account,
     role: initialStatus.status.access,
+    expiryS: Number(sessionStorage.getItem("expiry_s") ?? Infinity),
     grid,
     initialStatus,
     initialCoordinatorUrls,
   };
+}
+
+export function loadCoordinatorUrls() {
+  return JSON.parse(sessionStorage.getItem("coordinator_urls") ?? "[]") as string[];
 }
 
 export function saveCoordinatorUrls(urls: string[]) {
@@ -63,5 +70,7 @@ export function loadToken() {
 }
 
 export function clearToken() {
+  const urls = loadCoordinatorUrls();
   sessionStorage.clear();
+  saveCoordinatorUrls(urls);
 }

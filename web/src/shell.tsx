@@ -31,6 +31,7 @@ import {
 import { addViewTime, type TimedStatus } from "./time";
 
 const STATUS_PERIOD_MS = 200;
+const EXPIRY_WARNING_S = 900;
 const SETTINGS_PAGES = ["#settings", "#shadow", "#units"];
 const OPERATOR_ROLES: Role[] = ["operator"];
 const SETTINGS_ROLES: Role[] = ["operator", "engineer"];
@@ -83,7 +84,19 @@ function ReloadBanner() {
   );
 }
 
-export function Shell({ onSignOut }: { onSignOut: () => void }) {
+/** A console that has signed out sounds no alarm. */
+function ExpiryBanner() {
+  const remainingS = useSession().expiryS - useStatus().status.time_s;
+  if (remainingS > EXPIRY_WARNING_S) return null;
+  return (
+    <div class="reload-banner warning">
+      This session ends in {Math.max(0, Math.ceil(remainingS / 60))} min. Sign out and sign in
+      again.
+    </div>
+  );
+}
+
+export function Shell({ onSignOut }: { onSignOut: (cause?: string) => void }) {
   const { client, account, initialStatus } = useSession();
   const route = useRoute();
   const { data = initialStatus, error } = usePoll<TimedStatus>(
@@ -91,7 +104,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
     { periodMs: STATUS_PERIOD_MS },
   );
   useEffect(() => {
-    if (error instanceof RequestError && error.status === 401) onSignOut();
+    if (error instanceof RequestError && error.status === 401) onSignOut(error.message);
   }, [error, onSignOut]);
   useEffect(() => saveCoordinatorUrls(data.status.coordinator_urls), [data]);
 
@@ -105,7 +118,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
           <span class="user muted">
             {account} ({data.status.access})
           </span>
-          <button onClick={onSignOut}>Sign out</button>
+          <button onClick={() => onSignOut()}>Sign out</button>
         </div>
         <nav>
           {[...pages].map(([path, [title]]) => (
@@ -116,6 +129,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
         </nav>
         <StaleBanner error={error} />
         <ReloadBanner />
+        <ExpiryBanner />
         <ShadowBanner />
         <IslandsBanner />
         <RotatingOutageBanner />

@@ -6,7 +6,9 @@ import { expect, onTestFinished } from "vitest";
 import type { Status } from "../src/api/types";
 import { buildDirectory } from "./browser";
 
-const program = `${buildDirectory}/zomara`;
+export const program = `${buildDirectory}/zomara`;
+export const CLIENT_SECRET = "s3cret:+/%";
+export const API_AUDIENCE = "https://zomara.example/api";
 
 /** Returns an empty string for a process that has exited since it was listed. */
 function readCommandLine(processId: string) {
@@ -80,6 +82,21 @@ export function writeAccounts(stateDirectory: string, roles: string[]) {
     stateDirectory,
     60,
     roles.map((role) => `[[account]]\nname = "${role}"\nrole = "${role}"\n`).join(""),
+  );
+}
+
+/** Makes the small island the stand-in's grid. At `issuer`, each role has a group of its name. */
+export function writeOidcDeployment(stateDirectory: string, issuer: string, roles: string[]) {
+  cpSync(`${buildDirectory}/../examples/small-island`, `${stateDirectory}/grid`, {
+    recursive: true,
+  });
+  writeFileSync(`${stateDirectory}/grid/secret.txt`, `${CLIENT_SECRET}\n`);
+  writeDeployment(
+    stateDirectory,
+    60,
+    `[oidc]\nissuer = "${issuer}"\nclient_id = "zomara"\nclient_secret_file = "secret.txt"\n` +
+      `api_audience = "${API_AUDIENCE}"\nsession_duration_s = 600\n` +
+      roles.map((role) => `[[oidc.grant]]\nrole = "${role}"\nclaim_value = "${role}s"\n`).join(""),
   );
 }
 

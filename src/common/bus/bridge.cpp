@@ -17,6 +17,10 @@ constexpr NodeId plant_node{Role::plant, 0};
 /// for each command would queue for longer at the plant's host.
 constexpr Duration command_batching_delay = 200us;
 
+/// A command ends a wait at once. A relay that stops before that system call is as one that stops
+/// before its decision, because the command expires.
+constexpr Duration command_wait_timeout = 500ms;
+
 }  // namespace
 
 BusBridge::BusBridge(const NodeConfig& config)
@@ -109,7 +113,9 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
   // they read the others from the ring at the next sample.
   if (part->header.part_index + 1 == part->header.part_count || time == announced_time_) {
     announced_time_ = std::max(announced_time_, time);
-    is_announcement_due_ = true;
+    // The other lane's copy of a frame of one part is the whole frame.
+    is_announcement_due_ |=
+        part->header.part_count > 1 || layout_->woken_sample_ns != part->header.sample_ns;
   }
   return true;
 }
@@ -117,8 +123,9 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
 void BusBridge::forward_commands(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::process_bus);
   CommandReader reader(layout_, clock_, lane_);
+  const std::stop_callback end_wait(stop, [this] { layout_->command_futex.wake_waiters(); });
   while (!stop.stop_requested()) {
-    const std::vector<PackedCommand> commands = reader.take_commands(sample_period);
+    const std::vector<PackedCommand> commands = reader.take_commands(command_wait_timeout);
     if (!commands.empty()) {
       send_commands(commands);
       std::this_thread::sleep_for(command_batching_delay);
@@ -128,8 +135,9 @@ void BusBridge::forward_commands(const std::stop_token& stop) {
 
 void BusBridge::forward_unit_commands(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::process_bus);
+  const std::stop_callback end_wait(stop, [this] { unit_bus_.interrupt_waits(); });
   while (!stop.stop_requested()) {
-    for (const ReceivedUnitCommand& received : unit_bus_.take_commands(clock_request_period)) {
+    for (const ReceivedUnitCommand& received : unit_bus_.take_commands(command_wait_timeout)) {
       const std::scoped_lock lock(frame_channel_mutex_);
       const Now now = clock_.get_now();
       frame_channel_.queue_payload(now, plant_node, encode_unit_command(received.command));

@@ -72,6 +72,11 @@ struct RelayQueues {
 
   SourceProgress get_progress() const { return {to_grid_time(sample_ns), to_grid_time(report_ns)}; }
 
+  /// The sample at which the source will next report.
+  GridTime get_due_time() const {
+    return std::max(to_grid_time(batch_end_ns), to_grid_time(sample_ns) + sample_period);
+  }
+
   std::atomic<std::uint64_t> version;
   alignas(64) EnvelopeQueue::Positions report_positions;
   EnvelopeQueue::Positions control_positions;
@@ -85,7 +90,8 @@ struct RelayQueues {
   std::atomic<std::uint32_t> uplink_number;  ///< 1 more than the `UplinkId`, once that is set.
   std::atomic<std::int64_t> sample_ns;
   std::atomic<std::int64_t> report_ns;
-  UplinkSchedule schedule;  ///< That of the first source of an uplink counts.
+  UplinkSchedule schedule;                 ///< That of the first source of an uplink counts.
+  std::atomic<std::int64_t> batch_end_ns;  ///< The source may report nothing before this sample.
 };
 
 std::shared_ptr<RelayQueues> map_relay_queues(const std::filesystem::path& runtime_directory,

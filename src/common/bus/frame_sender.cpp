@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/bus/subscriber.hpp"
+
 namespace zomara {
 
 FrameSender::FrameSender(const NodeConfig& config)
@@ -49,6 +51,18 @@ void FrameSender::send_frames(Now now) {
     first = end;
   }
   channel_.flush_payloads(now);
+}
+
+bool FrameSender::has_pending_reports(GridTime newest_sample_time) const {
+  // A relay that is further behind skips to the newest sample.
+  const GridTime oldest_time =
+      newest_sample_time - BusSubscriber::max_backlog_count * sample_period;
+  return std::ranges::any_of(sources_, [&](const Source& source) {
+    // A source queues its report first, so this order misses none.
+    const GridTime due_time = source.queues->get_due_time();
+    return (due_time >= oldest_time && due_time <= newest_sample_time) ||
+           !source.queues->get_outbound_queue(Channel::report).is_empty();
+  });
 }
 
 void FrameSender::send_uplink_frames(Now now, std::span<const Source> sources) {

@@ -16,6 +16,9 @@ class FrameSender {
   /// Sends the frames that are due, unless the other lane has.
   void send_frames(Now now);
 
+  /// Whether a report is queued, or a running source has yet to report `newest_sample_time`.
+  bool has_pending_reports(GridTime newest_sample_time) const;
+
   const ChannelCounters& get_counters() const { return channel_.get_counters(); }
 
  private:

@@ -12,17 +12,6 @@ namespace {
 
 /// The pause after sending urgent messages, in which the next bundles accumulate.
 constexpr Duration batching_delay = 400us;
-/// Each lane takes deferrable envelopes at this period, and the lanes are in antiphase.
-constexpr Duration poll_period = 10ms;
-/// After a jump of frequency, a round waits for the newest reports. A poll sends a datagram
-/// to each concentrator, so the period is this times their number.
-constexpr Duration urgent_datagram_interval = 600us;
-constexpr Duration stop_poll_period = 50ms;
-
-Duration get_time_until_poll(std::size_t lane, Duration period = poll_period) {
-  const Duration phase = period * static_cast<int>(lane) / int{lane_count};
-  return period - (std::chrono::steady_clock::now().time_since_epoch() + phase) % period;
-}
 
 /// A gateway has no other routes, so it cannot be made to send anywhere else.
 std::vector<NodeRoute> list_routes(const NodeConfig& config, Role role) {
@@ -70,20 +59,23 @@ Gateway::Gateway(const NodeConfig& config)
     : lane_(BusNodes(config).get_lane(config.self)),
       link_kbit_s_(config.options.link_kbit_s),
       clock_(config.runtime_directory),
-      urgent_poll_period_(std::min<Duration>(
-          poll_period, config.server_counts.concentrator_count * urgent_datagram_interval)),
+      poll_schedule_(lane_, config.server_counts.concentrator_count),
       layout_(map_bus_layout(config.runtime_directory)),
       inbound_(config, Role::relay),
       notices_(config, Role::concentrator),
-      frames_(config) {}
+      frames_(config) {
+  layout_->relay_count = inbound_.queues.size();
+}
 
-void Gateway::forward_outbound(GridTime now) {
+bool Gateway::forward_outbound(GridTime now) {
   notices_.apply_config_update();
+  bool has_envelopes = false;
   for (const std::shared_ptr<RelayQueues>& queues : notices_.queues) {
     EnvelopeQueue queue = queues->get_outbound_queue(Channel::control);
     if (queue.is_empty()) {
       continue;
     }
+    has_envelopes = true;
     const auto* first_queues =
         notices_.queues_by_relay.find_value({Role::relay, queues->uplink_number - 1});
     UplinkSchedule& schedule = (first_queues != nullptr ? *first_queues : queues)->schedule;
@@ -96,6 +88,7 @@ void Gateway::forward_outbound(GridTime now) {
     });
   }
   notices_.socket.flush_envelopes();
+  return has_envelopes;
 }
 
 bool Gateway::forward_inbound() {
@@ -111,41 +104,48 @@ bool Gateway::forward_inbound() {
   return has_more;
 }
 
-void Gateway::serve_notices(const std::stop_token& stop) {
-  set_thread_priority(ThreadPriority::urgent);
+PollInputs Gateway::read_poll_inputs(MonotonicTime now, MonotonicTime message_time) const {
+  const GridTime sample_time = to_grid_time(layout_->newest_sample_ns);
+  return {.now = now,
+          .sample_time = sample_time,
+          .announcement_time = to_monotonic_time(layout_->announcement_ns),
+          .notification_time = to_monotonic_time(layout_->notification_ns),
+          .message_time = message_time,
+          .other_poll_time = to_monotonic_time(layout_->poll_times_ns[(lane_ + 1) % lane_count]),
+          .has_pending_reports = frames_.has_pending_reports(sample_time)};
+}
+
+void Gateway::serve_outbound(const std::stop_token& stop) {
+  set_thread_priority(ThreadPriority::urgent);  // A round excludes a relay whose reports are late.
+  MonotonicTime message_time;
   while (!stop.stop_requested()) {
     const std::uint32_t count = layout_->gateway_futex.get_count();
     const bool was_notified = layout_->is_gateway_notified.exchange(false);
-    forward_outbound(clock_.get_now().grid);
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    layout_->poll_times_ns[lane_] = to_nanoseconds(start_time);
+    const Now now = clock_.get_now();
+    send_frames(now);
+    message_time = forward_outbound(now.grid) ? start_time : message_time;
     if (was_notified) {
-      layout_->notification_ns = to_nanoseconds(std::chrono::steady_clock::now());
+      layout_->notification_ns = to_nanoseconds(start_time);
       std::this_thread::sleep_for(batching_delay);
     }
-    layout_->gateway_futex.wait_for_change(count, get_time_until_poll(lane_));
-  }
-}
-
-void Gateway::serve_reports(const std::stop_token& stop) {
-  set_thread_priority(ThreadPriority::urgent);  // A round excludes a relay whose reports are late.
-  while (!stop.stop_requested()) {
-    send_frames(clock_.get_now());
-    const bool is_urgent =
-        std::chrono::steady_clock::now() - to_monotonic_time(layout_->notification_ns) <
-        2 * sample_period;
-    std::this_thread::sleep_for(
-        get_time_until_poll(lane_, is_urgent ? urgent_poll_period_ : poll_period));
+    const PollInputs inputs = read_poll_inputs(std::chrono::steady_clock::now(), message_time);
+    layout_->gateway_futex.wait_for_change(count, poll_schedule_.get_delay(inputs));
   }
 }
 
 void Gateway::serve_inbound(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::fleet);
+  const WakeEvent stop_event;
+  const std::stop_callback end_wait(stop, [&] { stop_event.set_event(); });
   while (!stop.stop_requested()) {
     if (forward_inbound()) {
       // In the real-time class, a flood would keep the core from relays.
       std::this_thread::yield();
     } else {
-      wait_until_readable({inbound_.socket.get_descriptor()},
-                          std::chrono::steady_clock::now() + stop_poll_period);
+      wait_until_readable({inbound_.socket.get_descriptor(), stop_event.get_descriptor()},
+                          std::chrono::steady_clock::now() + 1h);
     }
   }
 }

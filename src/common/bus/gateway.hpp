@@ -4,6 +4,7 @@
 
 #include "common/bus/clock.hpp"
 #include "common/bus/frame_sender.hpp"
+#include "common/bus/poll_schedule.hpp"
 #include "common/transport/control_channel.hpp"
 
 namespace zomara {
@@ -15,14 +16,14 @@ struct BusLayout;
 /// both lanes take from the same queues, so either carries all outbound traffic by itself
 /// (journal/gateway.md).
 ///
-/// Broadcasts, inbound bundles, frames and outbound messages may each have their own thread.
+/// Broadcasts, inbound bundles and outbound traffic may each have their own thread.
 class Gateway {
  public:
   /// `config` is that of a bus node. Throws `InputError` if the port cannot be bound.
   explicit Gateway(const NodeConfig& config);
 
-  /// Sends what the relays have queued on the control channel.
-  void forward_outbound(GridTime now);
+  /// Sends what the relays have queued on the control channel. Returns true if there was any.
+  bool forward_outbound(GridTime now);
 
   void send_frames(Now now) { frames_.send_frames(now); }
 
@@ -34,8 +35,7 @@ class Gateway {
   void forward_broadcasts(Now now, ControlChannel& channel) const;
 
   // Each of these runs until `stop` is requested.
-  void serve_notices(const std::stop_token& stop);
-  void serve_reports(const std::stop_token& stop);
+  void serve_outbound(const std::stop_token& stop);
   void serve_inbound(const std::stop_token& stop);
 
   void add_counters(CounterTotals& totals) const;
@@ -56,10 +56,12 @@ class Gateway {
     RoutedSocket socket;
   };
 
+  PollInputs read_poll_inputs(MonotonicTime now, MonotonicTime message_time) const;
+
   std::size_t lane_;
   double link_kbit_s_;
   HostClock clock_;
-  Duration urgent_poll_period_;
+  PollSchedule poll_schedule_;
   std::shared_ptr<BusLayout> layout_;
   Port inbound_;
   Port notices_;

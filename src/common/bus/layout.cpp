@@ -8,6 +8,9 @@
 namespace zomara {
 
 static_assert(sizeof(BackupCommand) == 32, "Its slots are shared between releases");
+static_assert(offsetof(BusLayout, command_futex) - offsetof(BusLayout, gateway_futex) ==
+                  cache_line_size,
+              "The offsets of later fields are shared between releases");
 
 namespace {
 
@@ -89,6 +92,7 @@ void BusLayout::announce_sample(GridTime time) {
   for (WakeTree& tree : wake_trees) {
     tree.wake_members(get_wake_bit(time));
   }
+  store_maximum(woken_sample_ns, to_nanoseconds(time));
 }
 
 void BusLayout::post_command(const PackedCommand& command) {

@@ -93,6 +93,10 @@ struct BusLayout {
   alignas(cache_line_size) Futex gateway_futex;
   std::atomic<bool> is_gateway_notified;
   std::atomic<std::int64_t> notification_ns;  ///< When a gateway last took one; monotonic.
+  // These three are in what earlier releases leave as padding.
+  std::array<std::atomic<std::int64_t>, lane_count> poll_times_ns;  ///< Of each gateway; monotonic.
+  std::atomic<std::int64_t> woken_sample_ns;  ///< The newest for which every relay has been woken.
+  std::atomic<std::uint32_t> relay_count;     ///< Of the host; 0 until a bus node sets it.
   alignas(cache_line_size) Futex command_futex;
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;
 

@@ -76,6 +76,12 @@ void RelayNetwork::send_report(Now now, NodeId destination, const Report& report
   }
 }
 
+void RelayNetwork::set_batch_end(GridTime sample_time) {
+  if (queues_) {
+    queues_->batch_end_ns.store(to_nanoseconds(sample_time), std::memory_order_relaxed);
+  }
+}
+
 void RelayNetwork::expedite_reports() { layout_->notify_gateway(); }
 
 void RelayNetwork::receive_shared_messages(Now now, const ControlChannel::Handler& handle_message) {
@@ -93,6 +99,14 @@ void RelayNetwork::receive_queued_messages(Now now, const ControlChannel::Handle
       });
     }
   }
+}
+
+bool RelayNetwork::has_unread_broadcast(GridTime min_stamp) const {
+  const auto is_unread = [&](std::size_t index) {
+    return layout_->has_broadcast(concentrators_[index].index,
+                                  std::max(broadcast_stamps_[index], min_stamp));
+  };
+  return queues_ && (is_unread(0) || is_unread(1)) && !get_isolation().is_inbound_blocked;
 }
 
 void RelayNetwork::receive_broadcasts(Now now, const ControlChannel::Handler& handle_message) {

@@ -26,6 +26,12 @@ class RelayNetwork {
   /// Makes the gateway forward the host's reports at its shortest period, for two samples.
   void expedite_reports();
 
+  /// Whether `receive_shared_messages` has a broadcast that is newer than `min_stamp`.
+  bool has_unread_broadcast(GridTime min_stamp) const;
+
+  /// Tells the gateways to expect no report before `sample_time`.
+  void set_batch_end(GridTime sample_time);
+
   /// Receives the deferrable messages, and the newest broadcast of each concentrator.
   void receive_shared_messages(Now now, const ControlChannel::Handler& handle_message);
 

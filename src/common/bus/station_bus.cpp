@@ -1,9 +1,11 @@
 #include "common/bus/station_bus.hpp"
 
-#include <cstdlib>
+#include <sys/mman.h>
+
 #include <new>
 
 #include "common/bus/shared_slot.hpp"
+#include "common/core/prefetch.hpp"
 #include "common/protocol/outbox.hpp"
 #include "common/transport/shared_file.hpp"
 
@@ -45,17 +47,21 @@ std::shared_ptr<StationBusLayout> map_station_bus(const std::filesystem::path& r
 
 std::shared_ptr<StationBusLayout> allocate_station_bus() {
   // As with a mapped file, only the pages in use take memory.
-  void* memory = std::calloc(1, sizeof(StationBusLayout));
-  if (memory == nullptr) {
+  void* memory = mmap(nullptr, sizeof(StationBusLayout), PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) {
     throw std::bad_alloc();
   }
-  return {static_cast<StationBusLayout*>(memory), std::free};
+  return {static_cast<StationBusLayout*>(memory),
+          [](StationBusLayout* layout) { munmap(layout, sizeof(StationBusLayout)); }};
 }
 
-StationBus::StationBus(std::shared_ptr<StationBusLayout> layout, std::uint32_t breaker_index)
+StationBus::StationBus(std::shared_ptr<StationBusLayout> layout, std::uint32_t breaker_index,
+                       std::size_t relay_count)
     : layout_(std::move(layout)),
       total_read_count_(layout_->total_count),
-      breaker_index_(breaker_index) {
+      breaker_index_(breaker_index),
+      relay_count_(std::min(relay_count, max_feeders_per_substation)) {
   std::ranges::copy(layout_->frame_counts, read_counts_.begin());
 }
 
@@ -81,13 +87,19 @@ void StationBus::publish_message(GridTime now, const StationKey& key, const wire
   store_maximum(newest_ns, frame.header.time_ns);
 }
 
-bool StationBus::has_messages() const { return layout_->total_count != total_read_count_; }
+bool StationBus::has_messages() const {
+  prefetch_object(total_read_count_);
+  prefetch_object(layout_->total_count);
+  return layout_->total_count != total_read_count_;
+}
 
 void StationBus::receive_messages(GridTime now, const Handler& handle_message) {
   const std::uint64_t total_count = layout_->total_count;
   bool is_complete = true;
-  for (std::size_t index = 0; index < read_counts_.size(); ++index) {
-    is_complete &= receive_from_relay(now, index, handle_message);
+  for (std::size_t index = 0; index < relay_count_; ++index) {
+    if (layout_->frame_counts[index] != read_counts_[index]) {
+      is_complete &= receive_from_relay(now, index, handle_message);
+    }
   }
   total_read_count_ = is_complete ? total_count : total_read_count_;
 }

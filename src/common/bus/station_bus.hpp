@@ -28,8 +28,9 @@ class StationBus {
   /// A message is unreadable for this long: the longest transfer time of a switched station bus.
   static constexpr Duration transfer_time = 5ms;
 
-  /// The relay reads only what is published from now on.
-  StationBus(std::shared_ptr<StationBusLayout> layout, std::uint32_t breaker_index);
+  /// The relay reads only what is published from now on, at a breaker index below `relay_count`.
+  StationBus(std::shared_ptr<StationBusLayout> layout, std::uint32_t breaker_index,
+             std::size_t relay_count = max_feeders_per_substation);
 
   /// Call it for each message that the relay may pass on. It publishes `message` unless a neighbour
   /// has, or `is_sending` is false.
@@ -49,6 +50,7 @@ class StationBus {
   std::shared_ptr<StationBusLayout> layout_;
   std::uint64_t total_read_count_ = 0;
   std::uint32_t breaker_index_;
+  std::size_t relay_count_;
   std::array<std::uint64_t, max_feeders_per_substation> read_counts_{};
   std::array<GridTime, StationKey::topic_count> received_times_{};
 };

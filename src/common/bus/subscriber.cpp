@@ -101,6 +101,7 @@ Futex& BusSubscriber::join_wake_group(const WakeGroup& group) {
     layout_->rank_count = group.rank_count;
     group_index_ = WakeTree::get_rank_group(group.rank, group.rank_count);
   }
+  group_index_ = WakeTree::merge_group(group_index_ % WakeTree::group_count, layout_->relay_count);
   return wake_tree_->join_group(group_index_);
 }
 

@@ -180,6 +180,8 @@ void UnitBus::post_command(GridTime now, const UnitCommand& command) {
   layout_->command_futex.wake_waiters();
 }
 
+void UnitBus::interrupt_waits() { layout_->command_futex.wake_waiters(); }
+
 std::vector<ReceivedUnitCommand> UnitBus::take_commands(Duration timeout) {
   if (timeout > 0s) {
     layout_->command_futex.wait_for_change(command_count_, timeout);

@@ -63,6 +63,9 @@ class UnitBus {
   /// If there is none, it first waits up to `timeout`.
   std::vector<ReceivedUnitCommand> take_commands(Duration timeout);
 
+  /// Ends the wait of every `take_commands` on the host.
+  void interrupt_waits();
+
  private:
   struct Layout;
   std::shared_ptr<Layout> layout_;

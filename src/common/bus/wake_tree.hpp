@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <span>
@@ -22,6 +23,16 @@ class WakeTree {
   /// which no round reaches, is in the last group.
   static constexpr std::size_t get_rank_group(std::uint32_t rank, std::uint32_t rank_count) {
     return rank == 0 || rank > rank_count ? group_count - 1 : (rank - 1) * group_count / rank_count;
+  }
+
+  /// Each group in use costs three system calls a sample, so a host with a small `relay_count`
+  /// merges each range of groups into its first. A `relay_count` of 0 means unknown.
+  static constexpr std::size_t merge_group(std::size_t group, std::size_t relay_count) {
+    constexpr std::size_t min_group_size = 12;
+    const std::size_t used_count =
+        relay_count == 0 ? group_count
+                         : std::clamp<std::size_t>(relay_count / min_group_size, 1, group_count);
+    return group - group % (group_count / used_count);
   }
 
   /// A group that no member has ever joined costs the source no system call.

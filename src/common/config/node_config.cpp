@@ -133,6 +133,9 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   if (root.contains("webhook")) {
     config.webhook = read_webhook_config(root.get_table("webhook"), path);
   }
+  if (root.contains("oidc")) {
+    config.oidc = read_oidc_config(root.get_table("oidc"), path);
+  }
   for (const TomlTable& table : root.get_tables("peer")) {
     config.peers.push_back(read_peer(table));
     table.reject_unknown_keys();
@@ -182,6 +185,9 @@ std::string format_node_config(const NodeConfig& config, const std::filesystem::
   }
   if (config.webhook) {
     text += format_webhook_config(*config.webhook);
+  }
+  if (config.oidc) {
+    text += format_oidc_config(*config.oidc);
   }
   for (const Account& account : config.accounts) {
     text += "\n[[account]]\n" + format_string_field("name", account.name) +

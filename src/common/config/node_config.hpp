@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/config/iec104_config.hpp"
+#include "common/config/oidc_config.hpp"
 #include "common/config/webhook_config.hpp"
 #include "common/core/endpoint.hpp"
 #include "common/core/ids.hpp"
@@ -84,6 +85,7 @@ struct NodeConfig {
   std::vector<Account> accounts;         ///< For coordinators.
   std::optional<Iec104Config> iec104;    ///< For coordinators.
   std::optional<WebhookConfig> webhook;  ///< For coordinators.
+  std::optional<OidcConfig> oidc;        ///< For coordinators.
   std::string control_token;             ///< For the plant.
 
   /// Later versions of the file, for `ConfigSubscription`. Null unless the node is a daemon.

@@ -53,8 +53,9 @@ struct SystemOptions {
   double frames_per_s = 50;    ///< Of the slowest PMU.
   double frame_latency_s = 0;  ///< The longest from a frame's time stamp until its arrival.
 
-  /// The smallest loss for which a relay with no network sheds before frequency is low.
-  double standalone_loss_mw = 40;
+  /// The smallest loss for which a relay with no network sheds before frequency is low. With 0,
+  /// which no file can set, it follows the load: see `ShedSchedule::get_standalone_mw`.
+  double standalone_loss_mw = 0;
 
   // The next three are off because they gain nothing in service. Turn one on to reproduce a failure
   // of a naive design (docs/studies.md, journal/naive-designs.md).

@@ -6,15 +6,35 @@
 
 namespace zomara {
 
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");  // g++ deletes a function or a loop that only prefetches.
+}
+
 /// Starts loading every cache line of `bytes`.
 [[gnu::always_inline]] inline void prefetch_bytes(std::span<const std::byte> bytes) {
   constexpr std::size_t cache_line_size = 64;
   for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_size) {
-    __builtin_prefetch(&bytes[offset]);
-    asm volatile("");  // g++ deletes a function or a loop that only prefetches.
+    prefetch_line(&bytes[offset]);
   }
   if (!bytes.empty()) {
     __builtin_prefetch(&bytes.back());
+  }
+}
+
+/// Calls `visit(item)` for each of `items` in order, and `prefetch(item)` a few items earlier. The
+/// cache misses of those few then overlap.
+template <typename Items, typename Prefetch, typename Visit>
+void visit_with_prefetch(const Items& items, Prefetch prefetch, Visit visit) {
+  constexpr std::ptrdiff_t distance = 6;
+  const auto count = std::ssize(items);
+  for (std::ptrdiff_t index = -distance; index < count; ++index) {
+    if (index + distance < count) {
+      prefetch(*(items.begin() + (index + distance)));
+    }
+    if (index >= 0) {
+      visit(*(items.begin() + index));
+    }
   }
 }
 

@@ -21,10 +21,14 @@ Account make_account(std::string name, Access role, std::string_view token) {
   return {std::move(name), role, hash_token(token)};
 }
 
-Account authenticate_token(std::span<const Account> accounts, std::string_view token) {
+Account authenticate_token(std::span<const Account> accounts, const std::string& token,
+                           const AccountFinder& find_provider_account) {
   // The time that this takes depends on hashes, which reveal nothing about a token.
   const auto account = std::ranges::find(accounts, hash_token(token), &Account::token_hash);
-  return token.empty() || account == accounts.end() ? Account() : *account;
+  if (!token.empty() && account != accounts.end()) {
+    return *account;
+  }
+  return find_provider_account ? find_provider_account(token) : Account();
 }
 
 }  // namespace zomara

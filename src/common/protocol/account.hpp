@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -27,11 +28,16 @@ struct Account {
   std::string name;
   Access role = Access::anonymous;
   std::array<std::uint8_t, 32> token_hash{};
+  std::string subject;  ///< The identity provider's `sub`. Empty for a local account.
 };
 
 Account make_account(std::string name, Access role, std::string_view token);
 
+/// Returns the account of a token that an identity provider vouches for, or an anonymous one.
+using AccountFinder = std::function<Account(const std::string& token)>;
+
 /// Returns the account of `token`, or an anonymous one without a name.
-Account authenticate_token(std::span<const Account> accounts, std::string_view token);
+Account authenticate_token(std::span<const Account> accounts, const std::string& token,
+                           const AccountFinder& find_provider_account = {});
 
 }  // namespace zomara

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -11,19 +13,22 @@ namespace zomara {
 /// The bits that hold a width from 1 to 64.
 inline constexpr int width_bit_count = 6;
 
+static_assert(std::endian::native == std::endian::little);
+
 /// Appends bit fields, least significant bit first.
 class BitWriter {
  public:
+  /// `expected_size` is the bytes to reserve.
+  explicit BitWriter(std::size_t expected_size = 0) { bytes_.reserve(expected_size); }
+
   /// `value` fits in `bit_count`, which is at most 64.
   void write_bits(std::uint64_t value, int bit_count) {
-    if (bit_count > 32) {
-      write_bits(value & UINT32_MAX, 32);
-      return write_bits(value >> 32, bit_count - 32);
-    }
     pending_bits_ |= value << pending_count_;
-    for (pending_count_ += bit_count; pending_count_ >= 8; pending_count_ -= 8) {
-      bytes_.push_back(static_cast<char>(pending_bits_));
-      pending_bits_ >>= 8;
+    pending_count_ += bit_count;
+    if (pending_count_ >= 64) {
+      append_pending_bytes(sizeof(pending_bits_));
+      pending_count_ -= 64;
+      pending_bits_ = pending_count_ == 0 ? 0 : value >> (bit_count - pending_count_);
     }
   }
 
@@ -36,14 +41,18 @@ class BitWriter {
 
   /// Pads the last byte with zeros.
   std::string take_bytes() && {
-    write_bits(0, 7);
+    append_pending_bytes((pending_count_ + 7) / 8);
     return std::move(bytes_);
   }
 
  private:
+  void append_pending_bytes(std::size_t byte_count) {
+    bytes_.append(std::bit_cast<std::array<char, 8>>(pending_bits_).data(), byte_count);
+  }
+
   std::string bytes_;
   std::uint64_t pending_bits_ = 0;
-  int pending_count_ = 0;
+  int pending_count_ = 0;  ///< Below 64.
 };
 
 /// Reads what a `BitWriter` has written. Past the end it returns zeros and is no longer valid.
@@ -52,32 +61,39 @@ class BitReader {
   explicit BitReader(std::string_view bytes) : bytes_(bytes) {}
 
   std::uint64_t read_bits(int bit_count) {
-    if (bit_count > 32) {
-      const std::uint64_t low_bits = read_bits(32);
-      return low_bits | read_bits(bit_count - 32) << 32;
+    if (bit_count <= 32) {
+      return read_short_field(bit_count);
     }
-    for (; pending_count_ < bit_count; pending_count_ += 8, ++offset_) {
-      const std::uint8_t byte = offset_ < bytes_.size() ? bytes_[offset_] : 0;
-      pending_bits_ |= std::uint64_t{byte} << pending_count_;
-    }
-    const std::uint64_t value = pending_bits_ & ((std::uint64_t{1} << bit_count) - 1);
-    pending_bits_ >>= bit_count;
-    pending_count_ -= bit_count;
-    return value;
+    const std::uint64_t low_bits = read_short_field(32);
+    return low_bits | read_short_field(bit_count - 32) << 32;
   }
 
   std::uint64_t read_number() {
     return read_bits(static_cast<int>(read_bits(width_bit_count)) + 1);
   }
 
-  bool is_valid() const { return offset_ <= bytes_.size(); }
-  bool is_at_end() const { return offset_ == bytes_.size(); }
+  bool is_valid() const { return bit_offset_ <= 8 * bytes_.size(); }
+  bool is_at_end() const { return (bit_offset_ + 7) / 8 == bytes_.size(); }
 
  private:
+  /// `bit_count` is at most 32.
+  std::uint64_t read_short_field(int bit_count) {
+    const std::size_t offset = bit_offset_ / 8;
+    std::uint64_t word = 0;
+    if (offset + sizeof(word) <= bytes_.size()) {
+      std::memcpy(&word, bytes_.data() + offset, sizeof(word));
+    } else {
+      for (std::size_t index = offset; index < bytes_.size(); ++index) {
+        word |= std::uint64_t{static_cast<std::uint8_t>(bytes_[index])} << 8 * (index - offset);
+      }
+    }
+    word >>= bit_offset_ % 8;
+    bit_offset_ += bit_count;
+    return word & ((std::uint64_t{1} << bit_count) - 1);
+  }
+
   std::string_view bytes_;
-  std::size_t offset_ = 0;
-  std::uint64_t pending_bits_ = 0;
-  int pending_count_ = 0;
+  std::size_t bit_offset_ = 0;
 };
 
 }  // namespace zomara

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include <boost/container/small_vector.hpp>
+
 namespace zomara {
 namespace {
 
@@ -12,7 +14,8 @@ struct RowPair {
 };
 
 /// The first rows of every source but the first, and then all later rows.
-using RowGroups = std::array<std::vector<RowPair>, 2>;
+using RowGroup = boost::container::small_vector<RowPair, 32>;
+using RowGroups = std::array<RowGroup, 2>;
 
 /// Zigzag coding of the difference, modulo 2^64.
 std::uint64_t encode_difference(std::int64_t value, std::int64_t reference) {
@@ -28,7 +31,6 @@ std::int64_t apply_difference(std::uint64_t code, std::int64_t reference) {
 template <typename Predicate>
 RowGroups group_rows(std::size_t cell_count, std::size_t column_count, Predicate is_new_source) {
   RowGroups groups;
-  groups[0].reserve(cell_count / column_count);
   std::size_t source_offset = 0;
   for (std::size_t offset = column_count; offset < cell_count; offset += column_count) {
     if (is_new_source(offset)) {
@@ -42,7 +44,7 @@ RowGroups group_rows(std::size_t cell_count, std::size_t column_count, Predicate
 }
 
 /// The first bit says whether any difference is not 0, and the second whether they vary.
-void write_column(const std::int64_t* column, std::span<const RowPair> rows, BitWriter& writer) {
+void write_column(const std::int64_t* column, const RowGroup& rows, BitWriter& writer) {
   const auto get_code = [column](const RowPair& row) {
     return encode_difference(column[row.offset], column[row.reference_offset]);
   };
@@ -67,7 +69,7 @@ void write_column(const std::int64_t* column, std::span<const RowPair> rows, Bit
   }
 }
 
-void read_column(std::int64_t* column, std::span<const RowPair> rows, BitReader& reader) {
+void read_column(std::int64_t* column, const RowGroup& rows, BitReader& reader) {
   const bool has_difference = reader.read_bits(1) != 0;
   const bool is_varying = has_difference && reader.read_bits(1) != 0;
   const int width = is_varying ? static_cast<int>(reader.read_bits(width_bit_count)) + 1 : 0;
@@ -93,7 +95,7 @@ void write_delta_table(std::span<const std::int64_t> cells, std::size_t column_c
     if (cells[column] != 0) {
       writer.write_number(encode_difference(cells[column], 0));
     }
-    for (const std::vector<RowPair>& rows : groups) {
+    for (const RowGroup& rows : groups) {
       if (!rows.empty()) {
         write_column(&cells[column], rows, writer);
       }
@@ -112,7 +114,7 @@ std::optional<std::vector<std::int64_t>> read_delta_table(std::size_t column_cou
       cells.size(), column_count, [&](std::size_t /*offset*/) { return reader.read_bits(1) != 0; });
   for (std::size_t column = 0; column < std::min(column_count, cells.size()); ++column) {
     cells[column] = reader.read_bits(1) != 0 ? apply_difference(reader.read_number(), 0) : 0;
-    for (const std::vector<RowPair>& rows : groups) {
+    for (const RowGroup& rows : groups) {
       if (!rows.empty()) {
         read_column(&cells[column], rows, reader);
       }

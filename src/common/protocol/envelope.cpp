@@ -6,6 +6,7 @@
 
 #include <sodium.h>
 
+#include "common/core/parallel.hpp"
 #include "common/protocol/outbox.hpp"
 #include "common/protocol/packing.hpp"
 
@@ -112,12 +113,23 @@ void Authenticator::replace_keys(const KeyPair& keys, const std::optional<KeyPai
   }
   keys_ = keys;
   alternate_keys_ = alternate_keys.value_or(KeyPair());
-  // A derivation takes 0.1 ms, and an incident's first summary goes to every bus node.
-  for (const PeerKeys& peer : peers) {
-    if (self_.role == Role::concentrator && peer.id.role == Role::bus) {
-      find_session(peer.id);
-    }
+  if (self_.role == Role::concentrator) {
+    derive_field_keys(peers);
   }
+}
+
+/// A derivation takes 0.1 ms. An incident's first summary goes to every bus node, and a peer's
+/// failure or the first log records add thousands of relays at once.
+void Authenticator::derive_field_keys(std::span<const PeerKeys> peers) {
+  constexpr std::size_t peers_per_thread = 1000;
+  const std::size_t thread_count =
+      std::min(get_available_core_count(), 1 + peers.size() / peers_per_thread);
+  run_in_parallel(peers.size(), thread_count, [&](std::size_t index) {
+    const NodeId peer = peers[index].id;
+    if (peer.role == Role::bus || (peer.role == Role::relay && channel_ == Channel::control)) {
+      find_session(peer);
+    }
+  });
 }
 
 bool Authenticator::seal_envelope(GridTime now, NodeId destination, std::string_view payload,

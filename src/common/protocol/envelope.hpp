@@ -106,6 +106,7 @@ class Authenticator {
     SessionKeys alternate_keys;
   };
 
+  void derive_field_keys(std::span<const PeerKeys> peers);
   /// Derives the session's keys on first use. Returns null for an unknown peer or an invalid key.
   Session* find_session(NodeId peer);
   /// Does nothing unless `session` is pending. Returns true if its keys are valid.

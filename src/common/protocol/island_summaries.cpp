@@ -27,6 +27,7 @@ bool trim_differences(std::span<const FeederId> feeders, IndexList& differences)
 
 bool trim_lists(std::span<const FeederId> feeders, wire::IncidentSummary& summary) {
   bool has_changed = trim_differences(feeders, *summary.mutable_excluded_feeders());
+  has_changed |= trim_differences(feeders, *summary.mutable_stuck_feeders());
   has_changed |= trim_differences(feeders, *summary.mutable_island_substations());
   for (wire::IncidentSummary& island : *summary.mutable_islands()) {
     has_changed |= trim_lists(feeders, island);

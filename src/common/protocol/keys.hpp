@@ -17,7 +17,7 @@ struct KeyPair {
 };
 
 /// Part of the signed bytes, so a signature of one kind never verifies as another.
-enum class SignatureKind : char { table_slice = 'T', switch_order = 'S' };
+enum class SignatureKind : char { table_slice = 'T', switch_order = 'S', session = 'A' };
 
 /// Reads the operating system's random source.
 KeySeed generate_key_seed();

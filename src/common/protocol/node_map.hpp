@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -8,16 +9,27 @@
 
 namespace zomara {
 
-/// A map that indexes arrays, because node indexes are dense. A lookup costs one cache miss.
+/// A map that indexes arrays, because node indexes are dense. A lookup costs one cache miss. An
+/// array spans only the indexes from the lowest to the highest, as of one host's relays.
 template <typename Value>
 class NodeMap {
  public:
   Value& add_value(NodeId node) {
-    std::vector<std::optional<Value>>& values = values_by_role_.at(to_index(node.role));
-    if (values.size() <= node.index) {
-      values.resize(node.index + 1);
+    auto& [first_index, values] = ranges_.at(to_index(node.role));
+    if (values.empty()) {
+      first_index = node.index;
+    } else if (node.index < first_index) {
+      // The array at least doubles, so descending indexes take linear time.
+      const std::size_t count =
+          std::min(first_index, std::max(first_index - node.index, values.size()));
+      std::vector<std::optional<Value>> extended(count + values.size());
+      std::ranges::move(values, extended.begin() + count);
+      values = std::move(extended);
+      first_index -= count;
     }
-    return values[node.index].emplace(Value{});
+    const std::size_t offset = node.index - first_index;
+    values.resize(std::max(values.size(), offset + 1));
+    return values[offset].emplace(Value{});
   }
 
   /// `node` may hold any bits. Returns null if it was not added.
@@ -25,12 +37,18 @@ class NodeMap {
     if (to_index(node.role) >= role_count) {
       return nullptr;
     }
-    std::vector<std::optional<Value>>& values = values_by_role_[to_index(node.role)];
-    return node.index < values.size() && values[node.index] ? &*values[node.index] : nullptr;
+    auto& [first_index, values] = ranges_[to_index(node.role)];
+    const std::size_t offset = node.index - first_index;  // A lower index wraps around.
+    return offset < values.size() && values[offset] ? &*values[offset] : nullptr;
   }
 
  private:
-  std::array<std::vector<std::optional<Value>>, role_count> values_by_role_;
+  struct Range {
+    std::size_t first_index = 0;
+    std::vector<std::optional<Value>> values;
+  };
+
+  std::array<Range, role_count> ranges_;
 };
 
 }  // namespace zomara

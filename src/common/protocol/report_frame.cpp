@@ -250,7 +250,7 @@ std::optional<std::string> encode_report_frame(const ReportFrame& frame) {
   for (const Report& report : frame.reports) {
     append_row(pack_report(report), report_cells);
   }
-  BitWriter writer;
+  BitWriter writer(max_message_size / 2);
   writer.write_bits(frame_format_version, 8);
   write_delta_table(report_cells, column_count<ReportRow>, writer);
   write_delta_table(meter_cells, column_count<MeterRow>, writer);

@@ -95,8 +95,18 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
     get_links()->transmit_messages(now.grid, limits, {Role::concentrator}, outbox,
                                    summary_copy_count_, queue_message);
   } else {
-    for (const OutgoingMessage& outgoing : outbox) {
-      queue_message(outgoing, {});
+    for (auto first = outbox.cbegin(); first != outbox.cend();) {
+      if (first->fragment.count == 1) {
+        queue_message(*first++, {});
+        continue;
+      }
+      const auto end = std::find_if(first, outbox.cend(), [&](const OutgoingMessage& next) {
+        return next.fragment != first->fragment;
+      });
+      get_socket().queue_fragment(first->fragment, [&] {
+        std::for_each(first, end, [&](const OutgoingMessage& copy) { queue_message(copy, {}); });
+      });
+      first = end;
     }
   }
   flush_payloads(now);

@@ -11,12 +11,10 @@
 
 namespace zomara {
 
-/// One thread adds, and any thread may read.
+/// Any thread may add or read.
 class EventCounter {
  public:
-  void add_events(std::uint64_t count = 1) {
-    count_.store(get_count() + count, std::memory_order_relaxed);
-  }
+  void add_events(std::uint64_t count = 1) { count_.fetch_add(count, std::memory_order_relaxed); }
 
   std::uint64_t get_count() const { return count_.load(std::memory_order_relaxed); }
 

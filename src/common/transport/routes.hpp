@@ -52,6 +52,9 @@ constexpr bool is_on_process_bus(Role role) { return role == Role::plant || role
 
 /// Whether a node of the role `self` exchanges envelopes with one of the role `peer` on `channel`.
 constexpr bool uses_channel(Role self, Role peer, Channel channel) {
+  if (self == Role::bus && peer == Role::bus) {
+    return false;
+  }
   return self == Role::relay ? !is_on_process_bus(peer)
                              : is_wide_area(channel) || is_on_process_bus(peer);
 }

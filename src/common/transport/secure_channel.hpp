@@ -64,6 +64,7 @@ class SecureChannel {
  protected:
   Impairment get_relay_impairment() const;
   SubstationLinks* get_links() const { return links_; }
+  RoutedSocket& get_socket() { return socket_; }
 
  private:
   void set_keys(const NodeConfig& config);

@@ -6,6 +6,7 @@
 #include "common/core/random.hpp"
 #include "common/protocol/bundle.hpp"
 #include "common/protocol/envelope.hpp"
+#include "common/protocol/fragment.hpp"
 #include "common/protocol/island_summaries.hpp"
 #include "common/transport/shared_file.hpp"
 
@@ -136,6 +137,16 @@ std::optional<Duration> SubstationLinks::transmit_datagram(GridTime now, const L
              : std::optional(end_time - now);
 }
 
+bool SubstationLinks::record_fragment(NodeId sender, FragmentIndex fragment, bool is_lost) {
+  const std::pair key(sender, fragment.substation);
+  if (is_lost) {
+    incomplete_messages_.insert(key);
+  } else if (fragment.index == 0) {
+    incomplete_messages_.erase(key);
+  }
+  return fragment.is_last() && !incomplete_messages_.contains(key);
+}
+
 void SubstationLinks::transmit_messages(GridTime now, const LinkLimits& limits, NodeId sender,
                                         const Outbox& outbox, std::size_t summary_copy_count,
                                         const Receiver& receive_message) {
@@ -143,7 +154,7 @@ void SubstationLinks::transmit_messages(GridTime now, const LinkLimits& limits, 
   for (auto first = outbox.begin(); first != outbox.end();) {
     const std::optional<SubstationId> destination = find_substation(first->destination);
     const auto end = std::find_if(first + 1, outbox.end(), [&](const OutgoingMessage& next) {
-      return !destination || next.message != first->message ||
+      return !destination || next.message != first->message || next.fragment != first->fragment ||
              find_substation(next.destination) != destination;
     });
     std::shared_ptr<const wire::Message> message = first->message;
@@ -156,6 +167,10 @@ void SubstationLinks::transmit_messages(GridTime now, const LinkLimits& limits, 
       delay = transmit(*source, LinkDirection::up, envelope_overhead + message->ByteSizeLong());
     } else if (!destination) {
       delay = Duration{};
+    } else if (const FragmentIndex fragment = first->fragment; fragment.count > 1) {
+      const std::size_t size = get_bundle_size(message->ByteSizeLong(), end - first);
+      delay = transmit(*destination, LinkDirection::down, get_fragment_size(size, fragment.count));
+      delay = record_fragment(sender, fragment, !delay) ? delay : std::nullopt;
     } else if (!message->has_incident_summary()) {
       delay = transmit(*destination, LinkDirection::down,
                        get_bundle_size(message->ByteSizeLong(), end - first));

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/core/grid.hpp"
@@ -38,6 +39,7 @@ class SubstationLinks {
 
   /// Passes on each message of `sender` that no link loses. Consecutive copies of a message for the
   /// relays of one substation are one datagram, as they are for a host with one substation.
+  /// A message in fragments passes with its last one, if none was lost.
   /// A summary is trimmed for its substation, and takes `summary_copy_count` datagrams.
   void transmit_messages(GridTime now, const LinkLimits& limits, NodeId sender,
                          const Outbox& outbox, std::size_t summary_copy_count,
@@ -50,10 +52,15 @@ class SubstationLinks {
   struct Link;
   struct SharedLayout;
 
+  /// Returns whether `fragment` completes its message.
+  bool record_fragment(NodeId sender, FragmentIndex fragment, bool is_lost);
+
   const Grid& grid_;
   std::uint64_t seed_ = 0;
   std::shared_ptr<Link> links_;  ///< The first of an array, by substation and then direction.
   std::vector<std::optional<SubstationId>> meter_substations_;  ///< By unit.
+  /// The senders and substations whose present message has lost a fragment.
+  std::set<std::pair<NodeId, std::uint32_t>> incomplete_messages_;
 };
 
 TrafficKind get_traffic_kind(wire::Message::BodyCase body);

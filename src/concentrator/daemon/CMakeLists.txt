@@ -1,2 +1,2 @@
 zomara_add_library(concentrator_daemon PUBLIC zomara::concentrator zomara::runtime
-                   PRIVATE zomara::phasor zomara::signatures)
+                   PRIVATE zomara::allocator zomara::phasor zomara::signatures)

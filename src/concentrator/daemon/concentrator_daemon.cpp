@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/allocator/huge_pages.hpp"
+#include "common/core/parallel.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/protocol/routing.hpp"
 #include "common/runtime/daemon.hpp"
@@ -12,6 +14,7 @@
 #include "common/runtime/periodic_timer.hpp"
 #include "common/transport/burst_pacer.hpp"
 #include "common/transport/control_channel.hpp"
+#include "common/transport/scheduling.hpp"
 #include "common/transport/wait.hpp"
 #include "concentrator/daemon/cache_directory.hpp"
 #include "concentrator/daemon/report_receiver.hpp"
@@ -28,6 +31,31 @@ constexpr Duration max_receive_duration = 4ms;
 /// wake for each arrival and release would saturate a small host (journal/log-latency.md).
 using ImpairmentTick = std::chrono::duration<std::int64_t, std::ratio<1, 400>>;
 
+/// Each sample costs one thread about a millisecond for this many substations, so a smaller grid
+/// gains nothing from further threads.
+constexpr std::size_t substations_per_thread = 256;
+
+/// Summaries and forwarded readings are about one datagram for each substation and sample.
+std::size_t count_send_threads(const Grid& grid) {
+  constexpr std::size_t max_thread_count = 4;
+  return std::min({grid.substations.size() / substations_per_thread, max_thread_count,
+                   get_available_core_count() / 2});
+}
+
+bool has_decision_thread(const Grid& grid) {
+  return grid.substations.size() >= substations_per_thread && get_available_core_count() > 1;
+}
+
+std::optional<DecisionThreadHooks> make_decision_hooks(const Grid& grid, const HostClock& clock,
+                                                       const WakeEvent& output_event) {
+  if (!has_decision_thread(grid)) {
+    return std::nullopt;
+  }
+  return DecisionThreadHooks{.prepare_thread = [] { set_thread_priority(ThreadPriority::urgent); },
+                             .get_time = [&clock] { return clock.get_now().grid; },
+                             .notify_output = [&output_event] { output_event.set_event(); }};
+}
+
 class ConcentratorDaemon {
  public:
   ConcentratorDaemon(const NodeConfig& config, const Grid& grid, const HostClock& clock)
@@ -35,15 +63,20 @@ class ConcentratorDaemon {
         clock_(clock),
         cache_(config.data_directory),
         concentrator_(grid, config.options, config.server_counts, config.self.id.index,
-                      cache_.read_files()),
-        control_(config, clock.get_now().grid, {},
+                      cache_.read_files(), make_decision_hooks(grid, clock, decision_event_)),
+        control_(config, clock.get_now().grid, {.send_thread_count = count_send_threads(grid)},
                  list_pair_indexes(grid, config.self.id, config.server_counts.concentrator_count)),
         reports_(config, grid.feeders.size(), clock.get_now().grid),
         phasors_(
             {grid,
              list_served_substations(grid, config.self.id, config.server_counts.concentrator_count),
              config.options.nominal_hz},
-            config.self.get_endpoint(phasor_port_offset)) {
+            config.self.get_endpoint(phasor_port_offset)),
+        report_timer_(has_decision_thread(grid) ? ReportReceiver::urgent_batching_delay
+                                                : Concentrator::timer_period) {
+    if (has_decision_thread(grid)) {
+      reports_.set_always_urgent();
+    }
     if (config.has_fault_injection) {
       links_.emplace(grid, config.runtime_directory);
       control_.set_links(&*links_);
@@ -55,21 +88,26 @@ class ConcentratorDaemon {
     const std::jthread report_thread(
         [this](const std::stop_token& stop) { reports_.receive_until_stopped(stop, clock_); });
     while (!is_stop_requested()) {
+      decision_event_.clear_event();
       const bool has_more = receive_messages();
       send_messages();
       if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
         handle_timer(now);
         send_messages();
+      } else if (report_timer_.consume_expiry(now)) {
+        handle_reports(now);
       }
       if (has_more) {
         std::this_thread::yield();  // The process bus has the same real-time priority.
       } else if (control_.get_next_release_time() != MonotonicTime::max()) {
-        std::this_thread::sleep_until(
-            std::chrono::ceil<ImpairmentTick>(clock_.get_now().monotonic));
+        wait_until_readable({decision_event_.get_descriptor()},
+                            std::chrono::time_point_cast<Duration>(
+                                std::chrono::ceil<ImpairmentTick>(clock_.get_now().monotonic)));
       } else {
-        wait_until_readable({control_.get_descriptor()},
-                            std::min({timer_.get_deadline(), control_.get_next_release_time(),
-                                      summary_pacer_.get_next_release_time()}));
+        wait_until_readable(
+            {control_.get_descriptor(), decision_event_.get_descriptor()},
+            std::min({timer_.get_deadline(), report_timer_.get_deadline(),
+                      control_.get_next_release_time(), summary_pacer_.get_next_release_time()}));
       }
     }
   }
@@ -90,13 +128,17 @@ class ConcentratorDaemon {
 
   void send_messages() {
     const Now now = clock_.get_now();
-    for (const auto& [destination, message] : outbox_) {
+    concentrator_.take_decisions(now, outbox_);
+    bool has_summary = false;
+    for (const auto& [destination, message, fragment] : outbox_) {
       if (message->has_frequency_trace()) {
         excursions_.add_trace(std::chrono::steady_clock::now(), message->frequency_trace(),
                               config_.options);
-      } else if (message->has_incident_summary()) {
-        reports_.record_disturbance(now.monotonic);
       }
+      has_summary |= message->has_incident_summary();
+    }
+    if (has_summary) {
+      reports_.record_disturbance(now.monotonic);
     }
     summary_pacer_.pace_messages(now.monotonic, outbox_);
     control_.send_messages(now, outbox_);
@@ -108,9 +150,14 @@ class ConcentratorDaemon {
       cache_.write_files(concentrator_.take_cache_files(now));
       append_heartbeats(config_, outbox_);
     }
+    report_timer_.consume_expiry(now);
+    handle_reports(now);
+    concentrator_.handle_timer(now, outbox_);
+  }
+
+  void handle_reports(Now now) {
     reports_.take_batch(batch_);
     concentrator_.handle_reports(now, batch_);
-    concentrator_.handle_timer(now, outbox_);
     batch_.reports.insert(batch_.reports.begin(), batch_.earlier_reports.begin(),
                           batch_.earlier_reports.end());
     phasors_.publish_reports(now.grid, batch_.reports);
@@ -143,6 +190,7 @@ class ConcentratorDaemon {
   const NodeConfig& config_;
   const HostClock& clock_;
   CacheDirectory cache_;
+  WakeEvent decision_event_;
   Concentrator concentrator_;
   ExcursionRecord excursions_{config_.runtime_directory};
   std::optional<SubstationLinks> links_;
@@ -151,6 +199,7 @@ class ConcentratorDaemon {
   ReportReceiver reports_;
   PhasorServer phasors_;
   PeriodicTimer timer_{Concentrator::timer_period};
+  PeriodicTimer report_timer_;  ///< Its period divides that of `timer_`.
   PeriodicTimer counter_timer_{500ms};
   DropTotals field_drops_;
   ReportBatch batch_;
@@ -161,6 +210,13 @@ class ConcentratorDaemon {
 
 void serve_concentrator(const NodeConfig& config) {
   const Grid grid = load_grid(config.grid_directory, config.relay_count);
+  std::jthread page_fault_thread;
+  if (grid.substations.size() >= substations_per_thread) {
+    // The first round of an incident allocates megabytes, and must not wait for new pages.
+    constexpr std::size_t heap_size_per_substation = 256 << 10;
+    enable_huge_pages();
+    page_fault_thread = reserve_heap(heap_size_per_substation * grid.substations.size());
+  }
   const HostClock clock(config.runtime_directory);
   if (wait_for_sample_clock(clock)) {
     ConcentratorDaemon(config, grid, clock).run_loop();

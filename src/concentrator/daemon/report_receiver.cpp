@@ -12,7 +12,6 @@ namespace {
 
 /// The pause after the socket is drained. Without it nearly every report wakes the thread.
 constexpr Duration batching_delay = 4ms;
-constexpr Duration urgent_batching_delay = 1ms;
 constexpr Duration stop_poll_period = 50ms;
 
 }  // namespace
@@ -97,6 +96,7 @@ void ReportReceiver::receive_until_stopped(const std::stop_token& stop, const Ho
     }
     if (!receive_reports(now)) {
       const bool is_urgent =
+          is_always_urgent_ ||
           now.monotonic < disturbance_time_.load() + 2 * ShedSchedule::summary_period;
       std::this_thread::sleep_for(is_urgent ? urgent_batching_delay : batching_delay);
       wait_until_readable({channel_.get_descriptor()}, std::min(now.monotonic + stop_poll_period,

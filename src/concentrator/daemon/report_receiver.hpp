@@ -17,6 +17,7 @@ namespace zomara {
 class ReportReceiver {
  public:
   static constexpr SocketOptions default_options{.use_receive_offload = true};
+  static constexpr Duration urgent_batching_delay = 1ms;
 
   ReportReceiver(const NodeConfig& config, std::size_t feeder_count, GridTime start_time,
                  const SocketOptions& options = default_options);
@@ -31,6 +32,9 @@ class ReportReceiver {
 
   /// In a disturbance a round waits for the reports, so the thread pauses for less time.
   void record_disturbance(MonotonicTime now) { disturbance_time_ = now; }
+
+  /// For a large shard, whose batches are full even then. Call it before the thread starts.
+  void set_always_urgent() { is_always_urgent_ = true; }
 
   void set_links(SubstationLinks* links) { channel_.set_links(links); }
 
@@ -52,6 +56,7 @@ class ReportReceiver {
   std::vector<std::pair<NodeId, Report>> received_reports_;
   std::mutex buffer_mutex_;
   ReportBuffer buffer_;
+  bool is_always_urgent_ = false;
   std::atomic<MonotonicTime> disturbance_time_;
 };
 

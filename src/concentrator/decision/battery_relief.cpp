@@ -1,5 +1,7 @@
 #include "concentrator/decision/battery_relief.hpp"
 
+#include <utility>
+
 #include "common/core/battery.hpp"
 #include "common/core/unit_command.hpp"
 
@@ -70,6 +72,12 @@ void BatteryRelief::add_frame(const GridFrame& frame, const DeficitEstimator& es
                                 ? 0
                                 : std::max(0.0, tracker.get_offset_mw() - reading.meter.offset_mw);
     tracker.add_reading(reading, battery.is_commanded);
+    // The offset that a battery has when it is first heard is no new relief.
+    if (reading.meter.is_online && !std::exchange(battery.was_heard, true)) {
+      for (ReliefPoint& point : history_) {
+        point.mw += tracker.get_relief_mw();
+      }
+    }
     exchange_relief(battery);
     if (battery.is_commanded || (tracker.is_heard() && frame.meters[unit].is_online)) {
       const double lost_mw = relief_mw - tracker.get_relief_mw() - faded_mw;

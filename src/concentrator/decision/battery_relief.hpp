@@ -37,6 +37,7 @@ class BatteryRelief {
     UnitId unit{};
     BatteryTracker tracker;
     bool is_armed = false;
+    bool was_heard = false;
     bool is_commanded = false;    ///< By this concentrator.
     double exchange_step_mw = 0;  ///< What it gives up at each sample, once it is nearly empty.
   };

@@ -86,6 +86,7 @@ void BatteryTracker::follow_status(const BatteryReading& reading) {
     earlier_trips_mw_ += offline_count_ > ShedSchedule::incident_count ? tripped_mw_ : 0;
     tripped_mw_ = 0;
     base_mw_ = NAN;
+    is_base_settled_ = false;
   } else if (!is_online_ && reading.trip_mw && (offset_mw_ > 0 || tripped_mw_ > 0)) {
     tripped_mw_ = std::max(0.0, *reading.trip_mw - base_mw_);
   }
@@ -117,8 +118,10 @@ void BatteryTracker::add_reading(const BatteryReading& reading, bool is_commandi
     return;
   }
   const double base_mw = meter.mw - governor_.get_response_mw() - reported_mw_;
-  if (std::isnan(base_mw_)) {
+  if (!is_base_settled_) {
+    // A battery that is first heard in its ramp has not delivered the offset that it reports.
     base_mw_ = base_mw;
+    is_base_settled_ = ceiling_mw_ - expected_mw_ < meter_error_share * unit_->max_mw;
   } else if (ceiling_mw_ < meter_error_share * unit_->max_mw) {
     base_mw_ = std::lerp(base_mw_, base_mw,
                          reading.voltage_error_pu < meter_error_share ? get_step_share(0.5) : 0);

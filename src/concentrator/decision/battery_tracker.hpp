@@ -72,6 +72,7 @@ class BatteryTracker {
   double earlier_trips_mw_ = 0;
   int offline_count_ = 0;
   double base_mw_ = NAN;  ///< Its output without the offset and the droop.
+  bool is_base_settled_ = false;
   double energy_mwh_ = NAN;
   bool is_online_ = false;
   int unheard_count_ = max_unheard_count + 1;

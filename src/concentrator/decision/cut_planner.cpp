@@ -4,6 +4,7 @@
 
 #include "common/protocol/table_orders.hpp"
 #include "concentrator/decision/silent_reservation.hpp"
+#include "concentrator/decision/split_rules.hpp"
 
 namespace zomara {
 namespace {
@@ -16,6 +17,10 @@ constexpr double bound_sigmas = 2.5;
 /// Once the estimate no longer improves, an under-shed is final too, and a risk of 1 in 6 is taken.
 constexpr double final_bound_sigmas = 1;
 constexpr int final_estimate_count = count_samples(4s);
+
+/// Relief is 90% of the true loss. This share of the estimate leaves half of the rest for its
+/// error.
+constexpr double relief_share = 0.95;
 
 /// Governors that have responded before the cut overshoot and swing back, which a later opening
 /// damps. Up to this share of the cut therefore waits, until this long before the incident ends.
@@ -125,9 +130,11 @@ bool CutPlanner::has_new_loss(const DeficitEstimator& estimator) const {
 }
 
 bool CutPlanner::is_deficit_due(const DeficitEstimator& estimator) const {
-  return incident_.phase == Phase::shedding &&
-         incident_.released_mw >= estimator.get_resolution_mw() / (incident_.unit ? 1 : 2) &&
-         estimator.get_newest_index() - incident_.last_index <=
+  const double min_mw = begins_with_split(estimator, incident_)
+                            ? get_min_import_mw(estimator, schedule_)
+                            : estimator.get_resolution_mw() / (incident_.unit ? 1 : 2);
+  return incident_.phase == Phase::shedding && incident_.released_mw >= min_mw &&
+         estimator.get_newest_index() + round_trip_count_ - incident_.last_index <=
              ShedSchedule::incident_count - schedule_.get_settling_count();
 }
 
@@ -179,6 +186,8 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
                                   estimator.get_newest_index())) /
                                   2);
   if (!is_deficit_due(estimator)) {
+    // Relief that batteries hand back is negative progress, and no shortfall.
+    request.target_mw = std::min(0.0, sum_progress(entries, std::nullopt).expected_mw);
     return request;
   }
   // The nearer frequency is to its minimum, the less of the cut can wait for a better estimate.
@@ -196,7 +205,9 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
        reservation.is_block_running) &&
       age < ShedSchedule::incident_count - completion_count;
   const wire::TableHeader& header = estimator.get_header();
-  request.target_mw = incident_.net.mean_mw + incident_.extra_mw -
+  // Once frequency shows what an island lacks, the rule for recovery adds that instead.
+  const double extra_mw = age < final_estimate_count ? incident_.extra_mw : 0;
+  request.target_mw = incident_.net.mean_mw + extra_mw -
                       std::clamp(tolerable_mw - incident_.net.sigma_mw, 0.0,
                                  may_postpone ? max_postponed_share * deficit_mw : 0) -
                       header.reserve_credit() * header.dependable_reserve_mw();
@@ -212,22 +223,39 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
   if (margin_hz > (reservation.is_block_running ? -get_safety_margin_hz(options_) / 2 : 0)) {
     request.reach_mw = reservation.reach_mw;
   }
+  if (is_replacement_unsafe(estimator, incident_, entries, schedule_)) {
+    request.reach_mw = deficit_mw;
+  }
   const CutProgress progress = sum_progress(entries, request.reach_mw);
   // While unread load is reserved, that covers what it has opened. The tolerance applies to all of
   // the cut.
   const PowerEstimate& net = request.reach_mw ? incident_.read_net : incident_.net;
   const double sigmas = std::clamp(tolerable_mw / (net.sigma_mw + 1e-9) - 1, final_bound_sigmas,
                                    age < final_estimate_count ? bound_sigmas : final_bound_sigmas);
-  request.limit_mw = add_tolerance(deficit_mw - sigmas * net.sigma_mw) - (deficit_mw - net.mean_mw);
+  const auto compute_limit_mw = [&](double sigma_count) {
+    return add_tolerance(deficit_mw - sigma_count * net.sigma_mw) - (deficit_mw - net.mean_mw);
+  };
+  request.limit_mw = compute_limit_mw(sigmas);
+  // Unheard load passes this limit only if the estimate is too high, and its relays all run, and
+  // they oversize the loss too.
+  request.relief_mw = relief_share * net.mean_mw;
+  request.relief_limit_mw = compute_limit_mw(final_bound_sigmas);
   // To replace silent load in advance risks an over-shed, and gains only relief or needed time.
   if (progress.reserved_mw > 0 && reservation.is_block_running) {
     request.limit_mw = net.mean_mw - sigmas * net.sigma_mw;
+    request.relief_mw = 0;
   } else if (progress.reserved_mw > 0 && progress.reserved_mw < 2 * tolerable_mw &&
-             is_under_shed(request.limit_mw - progress.reserved_mw, net.mean_mw)) {
+             is_under_shed(request.relief_limit_mw - progress.reserved_mw, net.mean_mw)) {
     request.limit_mw = std::min(request.limit_mw, net.mean_mw);
+    request.relief_mw = 0;
   }
-  request.limit_mw -= std::min(sum_error_mw(entries, deficit_mw, request.reach_mw.has_value()),
-                               add_tolerance(deficit_mw) - deficit_mw);
+  const double error_mw = std::min(sum_error_mw(entries, deficit_mw, request.reach_mw.has_value()),
+                                   add_tolerance(deficit_mw) - deficit_mw);
+  request.limit_mw -= error_mw;
+  request.relief_limit_mw -= error_mw;
+  if (threatens_collapse(estimator, incident_, entries, schedule_)) {
+    request.target_mw = net.mean_mw + get_survivable_surplus_mw(estimator, schedule_);
+  }
   if (progress.expected_mw > 0 &&
       request.target_mw - progress.expected_mw < min_shortfall_share * deficit_mw) {
     request.target_mw = 0;
@@ -271,6 +299,8 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
                                                             const ShedLedger& ledger,
                                                             const std::vector<bool>& has_feeder,
                                                             BatteryRelief& batteries) {
+  round_trip_count_ =
+      2 * std::max<SampleIndex>(to_sample_index(now) - estimator.get_newest_index(), 0);
   const GridTime onset = to_sample_time(incident_.last_index);
   const GridTime order_time = now - onset < order_hold_time ? onset : now;
   const std::uint64_t order_id = get_active_order(estimator.get_header(), order_time).order_id();
@@ -314,7 +344,13 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
         std::max(request.limit_mw, incident_.net.mean_mw + schedule_.get_safe_surplus_mw(inertia));
     is_top_up = true;
   }
-  const std::optional<CutSelection> selection = select_rank(entries, request);
+  std::optional<CutSelection> selection = select_rank(entries, request);
+  // The wider limit is worth its risk only if it brings relief.
+  if (selection && request.relief_mw > 0 &&
+      is_under_shed(selection->expected_mw, incident_.net.mean_mw)) {
+    request.relief_mw = 0;
+    selection = select_rank(entries, request);
+  }
   if (!selection) {
     return std::nullopt;
   }
@@ -326,7 +362,8 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
   if (incident_.unit) {
     round.set_unit(*incident_.unit);
   }
-  if (request.reach_mw) {
+  // Later, an unheard relay that receives tables has latched one that omits the opened feeders.
+  if (request.reach_mw && newest - incident_.first_index < ShedSchedule::standalone_count) {
     round.set_reserved_mw(static_cast<float>(ShedSchedule::cut_off_share * incident_.released_mw));
   }
   return summary;

@@ -70,6 +70,8 @@ class CutPlanner {
   std::optional<TopUp> top_up_;
   SampleIndex release_index_ = 0;
   SampleIndex evaluated_index_ = 0;
+  /// From a sample until its round reaches the relays, if that takes as long as the readings did.
+  SampleIndex round_trip_count_ = 0;
   UnreadLoad unread_load_;
   double load_error_mw_ = 0;  ///< How much less the opened feeders may have carried than tabled.
 };

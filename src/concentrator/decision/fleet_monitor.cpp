@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "common/core/prefetch.hpp"
+#include "common/protocol/arena_message.hpp"
 #include "common/protocol/island_summaries.hpp"
 #include "common/protocol/meter_reading.hpp"
 #include "common/protocol/routing.hpp"
@@ -55,6 +57,11 @@ FleetMonitor::FleetMonitor(const Grid& grid, const SystemOptions& options, std::
       islands_(grid, options) {
   peer_ids_ = list_node_ids(Role::concentrator, concentrator_count);
   peer_ids_.erase(peer_ids_.begin() + index);
+  for (const Substation& substation : grid.substations) {
+    second_concentrators_.push_back(
+        substation.feeders.empty() ? 0
+                                   : get_concentrators(substation, concentrator_count)[1].index);
+  }
   for (const SubstationId id :
        list_served_substations(grid, {Role::concentrator, index}, concentrator_count)) {
     std::ranges::transform(grid[id].feeders, std::back_inserter(relay_ids_),
@@ -98,25 +105,29 @@ void FleetMonitor::handle_report(GridTime now, const Report& report, bool has_se
   if (report.protection.is_sample_valid) {
     record_deviation(now, report.frequency_hz - options_.nominal_hz);
   }
-  merger_.add_report(report, has_sensor_alarm, frames_.get_voltage_pu((*grid_)[report.feeder].bus));
+  merger_.add_report(report, has_sensor_alarm,
+                     frames_.get_voltage_pu(merger_.get_bus(report.feeder)));
 }
 
 void FleetMonitor::handle_meter_reading(GridTime now, UnitId unit,
                                         const wire::MeterReading& reading) {
   if (frames_.add_meter_reading(now, unit, reading)) {
-    wire::ForwardedMeterReading& forwarded = unsent_meter_readings_.emplace_back();
+    wire::ForwardedMeterReading& forwarded = *unsent_meter_readings_.Add();
     forwarded.set_unit(to_index(unit));
     *forwarded.mutable_reading() = reading;
   }
 }
 
+void FleetMonitor::prefetch_reading(const wire::SubstationReading& reading) const {
+  ledger_.prefetch_substation(reading.substation());
+  frames_.prefetch_reading(reading);
+}
+
 void FleetMonitor::add_reading(GridTime now, std::uint32_t sender,
                                const wire::SubstationReading& reading) {
-  const Substation& substation = grid_->substations[reading.substation()];
-  const ConcentratorPair pair = get_concentrators(substation, peers_.size());
   peers_[sender].update_time = now;
   ledger_.add_reading(now, reading);
-  frames_.add_reading(now, pair[1].index == sender ? 1 : 0, reading);
+  frames_.add_reading(now, second_concentrators_[reading.substation()] == sender ? 1 : 0, reading);
   record_deviation(now, reading.deviation_hz());
 }
 
@@ -132,12 +143,14 @@ bool FleetMonitor::handle_update(GridTime now, std::uint32_t sender, const wire:
     return false;
   }
   peers_[sender].history_start = to_grid_time(update.history_start_ns());
+  peer_idle_time_ = update.is_idle() ? now : peer_idle_time_;
   // The sender may have a later revision of the grid, so an unknown index is no error.
-  for (const wire::SubstationReading& reading : update.substations()) {
-    if (is_valid_reading(reading, *grid_, now)) {
-      add_reading(now, sender, reading);
-    }
-  }
+  visit_with_prefetch(update.substations(), std::bind_front(&FleetMonitor::prefetch_reading, this),
+                      [&](const wire::SubstationReading& reading) {
+                        if (is_valid_reading(reading, *grid_, now)) {
+                          add_reading(now, sender, reading);
+                        }
+                      });
   for (const wire::ForwardedMeterReading& meter : update.meters()) {
     if (is_valid_reading(*grid_, now, {Role::meter, meter.unit()}, meter.reading())) {
       frames_.add_meter_reading(now, UnitId{meter.unit()}, meter.reading());
@@ -146,42 +159,48 @@ bool FleetMonitor::handle_update(GridTime now, std::uint32_t sender, const wire:
   if (update.has_summary() && islands_.adopt_rounds(now, update.summary(), ledger_)) {
     send_summary(now, outbox);
   }
-  advance_decision(now, outbox);
   return true;
 }
 
-void FleetMonitor::send_update(GridTime now, wire::FactUpdate update, Outbox& outbox) const {
+void FleetMonitor::send_update(GridTime now, const std::shared_ptr<wire::Message>& message,
+                               Outbox& outbox) const {
+  wire::FactUpdate& update = *message->mutable_fact_update();
   update.set_sent_ns(to_nanoseconds(now));
   update.set_history_start_ns(to_nanoseconds(std::min(peers_[index_].history_start, now)));
-  auto message = std::make_shared<wire::Message>();
-  message->mutable_fact_update()->Swap(&update);
+  update.set_is_idle(!summary_start_);
   send_to_each(peer_ids_, message, outbox);
 }
 
 void FleetMonitor::send_facts(GridTime now, Outbox& outbox) {
-  wire::FactUpdate update;
-  std::size_t size = update_overhead_size;
+  std::shared_ptr<wire::Message> message;
+  std::size_t size = 0;
+  // Returns an update that has space for `entry`.
   const auto reserve_entry = [&](const auto& entry) {
     const std::size_t entry_size = entry.ByteSizeLong() + entry_overhead_size;
-    if (size + entry_size > max_message_size) {
-      send_update(now, std::exchange(update, {}), outbox);
+    if (message && size + entry_size > max_message_size) {
+      send_update(now, std::exchange(message, nullptr), outbox);
+    }
+    if (!message) {
+      message = make_arena_message<wire::Message>();
       size = update_overhead_size;
     }
     size += entry_size;
+    return message->mutable_fact_update();
   };
-  for (wire::ForwardedMeterReading& meter : std::exchange(unsent_meter_readings_, {})) {
-    reserve_entry(meter);
-    update.add_meters()->Swap(&meter);
+  for (const wire::ForwardedMeterReading& meter : unsent_meter_readings_) {
+    reserve_entry(meter)->add_meters()->MergeFrom(meter);
   }
-  for (wire::SubstationReading& reading : merger_.take_changed_readings()) {
-    if (is_valid_reading(reading, *grid_, now)) {
-      add_reading(now, index_, reading);
-      reserve_entry(reading);
-      update.add_substations()->Swap(&reading);
-    }
-  }
-  if (size > update_overhead_size) {
-    send_update(now, std::move(update), outbox);
+  unsent_meter_readings_.Clear();
+  visit_with_prefetch(merger_.take_changed_readings(),
+                      std::bind_front(&FleetMonitor::prefetch_reading, this),
+                      [&](const wire::SubstationReading& reading) {
+                        if (is_valid_reading(reading, *grid_, now)) {
+                          add_reading(now, index_, reading);
+                          reserve_entry(reading)->add_substations()->MergeFrom(reading);
+                        }
+                      });
+  if (message) {
+    send_update(now, message, outbox);
   }
 }
 
@@ -234,6 +253,7 @@ void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
     if (now - std::exchange(frame_time_, now) > max_frame_gap) {
       peers_[index_].history_start = now;
     }
+    ledger_.set_frame_index(frame->buses.index);
     islands_.add_frame(std::move(*frame));
     has_new_frame = true;
   }
@@ -275,9 +295,9 @@ void FleetMonitor::send_summary(GridTime now, Outbox& outbox) {
   set_sent_time(to_nanoseconds(now), summary);
   send_to_each(relay_ids_, message, outbox);
   if (get_live_rank(summary, to_nanoseconds(now)) > 0) {
-    wire::FactUpdate update;
-    *update.mutable_summary() = summary;
-    send_update(now, std::move(update), outbox);
+    const auto update = std::make_shared<wire::Message>();
+    *update->mutable_fact_update()->mutable_summary() = summary;
+    send_update(now, update, outbox);
   }
 }
 
@@ -288,7 +308,9 @@ void FleetMonitor::handle_timer(GridTime now, Outbox& outbox) {
   if (summary_age > 2 * ShedSchedule::summary_period) {
     summary_start_.reset();
   }
-  ledger_.set_summary_start(summary_start_);
+  // A peer that has restarted may know of no incident, and its relays are not cut off for that.
+  ledger_.set_summary_start(
+      summary_start_ ? std::optional(std::max(*summary_start_, peer_idle_time_)) : std::nullopt);
   // A summary stops its relays from deciding alone, so it is sent only while the fleet can decide.
   const auto is_due = [&](const std::unique_ptr<IslandMonitor>& island) {
     const wire::ShedRound& round = island->get_round();

@@ -26,14 +26,20 @@ class FleetMonitor {
   /// `reading` has been validated.
   void handle_meter_reading(GridTime now, UnitId unit, const wire::MeterReading& reading);
 
-  /// Returns false for an invalid message.
+  /// Returns false for an invalid message. Call `advance_decision` after the last of a batch.
   bool handle_update(GridTime now, std::uint32_t sender, const wire::FactUpdate& update,
                      Outbox& outbox);
+
+  /// Takes the frames that are ready, and decides on the newest.
+  void advance_decision(GridTime now, Outbox& outbox);
 
   /// Returns false for an invalid message.
   bool handle_line_positions(GridTime now, NodeId sender, const wire::LinePositions& positions) {
     return islands_.get_line_positions().add_positions(now, sender, positions);
   }
+
+  /// Forwards the new readings to the peers. `handle_timer` begins with it.
+  void send_facts(GridTime now, Outbox& outbox);
 
   void handle_timer(GridTime now, Outbox& outbox);
 
@@ -51,30 +57,32 @@ class FleetMonitor {
     GridTime history_start = GridTime::max();
   };
 
+  void prefetch_reading(const wire::SubstationReading& reading) const;
   void add_reading(GridTime now, std::uint32_t sender, const wire::SubstationReading& reading);
   void record_deviation(GridTime now, double deviation_hz);
-  void send_facts(GridTime now, Outbox& outbox);
-  void send_update(GridTime now, wire::FactUpdate update, Outbox& outbox) const;
+  void send_update(GridTime now, const std::shared_ptr<wire::Message>& message,
+                   Outbox& outbox) const;
   bool has_whole_view(GridTime now) const;
   bool is_deferring(GridTime now, const Peer& peer) const;
   bool can_decide(GridTime now) const;
   DecisionTurn find_turn(GridTime now) const;
-  void advance_decision(GridTime now, Outbox& outbox);
   void send_summary(GridTime now, Outbox& outbox);
 
   const Grid* grid_;
   SystemOptions options_;
   std::uint32_t index_;
   std::vector<NodeId> peer_ids_;
-  std::vector<NodeId> relay_ids_;  ///< Of this shard.
-  std::vector<Peer> peers_;        ///< By concentrator, with this one.
+  std::vector<NodeId> relay_ids_;                   ///< Of this shard.
+  std::vector<Peer> peers_;                         ///< By concentrator, with this one.
+  std::vector<std::uint8_t> second_concentrators_;  ///< By substation.
   ReportMerger merger_;
-  std::vector<wire::ForwardedMeterReading> unsent_meter_readings_;
+  google::protobuf::RepeatedPtrField<wire::ForwardedMeterReading> unsent_meter_readings_;
   ShedLedger ledger_;
   FrameBuilder frames_;
   IslandSet islands_;
   UnitCommandSender unit_commands_;
   GridTime summary_time_;
+  GridTime peer_idle_time_ = distant_past;  ///< When a peer last sent no summaries.
   std::optional<GridTime> summary_start_;
   GridTime frame_time_ = distant_past;  ///< When the newest frame was taken.
   GridTime low_reading_time_ = distant_past;

@@ -61,16 +61,21 @@ bool is_voltage_collapsing(const DeficitEstimator& estimator, const ShedSchedule
   const SampleIndex now = estimator.get_newest_index();
   const Trace& means = estimator.get_trace().get_means();
   const double voltage_pu = means.get_point(now).voltage_pu;
-  if (!(voltage_pu < critical_voltage_pu)) {
+  // A step that has not been classified yet may be a fault.
+  if (!(voltage_pu < critical_voltage_pu) ||
+      (!estimator.get_steps().empty() && estimator.get_steps().back().last_index >= now)) {
     return false;
   }
   const SampleIndex first =
       std::max(find_settled_index(estimator) + schedule.jump_count, means.get_oldest_index());
+  // The lines of a split can open in turn, which makes the exciters' oscillation grow at first.
+  const double max_crest_pu =
+      estimator.follows_split(now, recovery_delay_count) ? 1 : 2 - critical_voltage_pu;
   // The exciters' own oscillation has deep troughs too, but each is shallower than the last. One
   // that grows takes longer to become critical, and no shed damps it.
   for (SampleIndex index = first; index <= now - fall_window_count / 2; ++index) {
     const double earlier_pu = means.get_point(index).voltage_pu;
-    if (earlier_pu < voltage_pu + min_decline_pu || earlier_pu > 2 - critical_voltage_pu) {
+    if (earlier_pu < voltage_pu + min_decline_pu || earlier_pu > max_crest_pu) {
       return false;
     }
   }
@@ -96,6 +101,11 @@ class NeedMeasurement {
         trace_.get_means().find_fall_hz_per_s(now_ - urgent_window_count, now_).value_or(0);
     if (settled_count_ < urgent_window_count || fall_hz_per_s <= 0 ||
         !is_frequency_urgent(trace_, schedule_, fall_hz_per_s)) {
+      return 0;
+    }
+    // With no loss, the trough of an oscillation or of a swing ends by itself.
+    if (((!is_shedding() && trace_.is_in_trough()) || follows_lossless_fault()) &&
+        !schedule_.threatens_minimum(trace_.get_sustained_deviation_hz(), 0)) {
       return 0;
     }
     const double inertia = estimator_.get_swing_model().get_inertia(now_);
@@ -149,8 +159,7 @@ class NeedMeasurement {
                         -trace_.get_sustained_deviation_hz() >
                             schedule_.low_fall_hz + std::min(spread_hz, schedule_.surplus_hz / 5);
     // A fall from above the band is a swing between machines, which no shed answers.
-    const bool is_swing =
-        estimator_.measure_deviation_hz(now_ - swing_window_count) > schedule_.surplus_hz;
+    const bool is_swing = trace_.measure_crest_hz() > schedule_.surplus_hz;
     const double lasting_mw = is_low && !is_swing && settled_count_ > governor_swing_count
                                   ? bound_imbalance_mw(swing_window_count)
                                   : 0;
@@ -207,6 +216,15 @@ class NeedMeasurement {
     const auto step =
         std::ranges::find(steps.rbegin(), steps.rend(), PowerStep::Kind::cleared, &PowerStep::kind);
     return step == steps.rend() || step->is_final ? 0 : fault_error_sigmas * step->size.sigma_mw;
+  }
+
+  /// A resistive fault slows the rotors, and the buses follow them for one swing after its
+  /// clearing. The balance shows meanwhile that nothing is lost.
+  bool follows_lossless_fault() const {
+    const std::deque<PowerStep>& steps = estimator_.get_steps();
+    return incident_.phase == IncidentDeficit::Phase::steady && !steps.empty() &&
+           steps.back().kind == PowerStep::Kind::cleared &&
+           now_ - steps.back().last_index < swing_window_count;
   }
 
   /// Of the newest loss, if its incident has not ended.

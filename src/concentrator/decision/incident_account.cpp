@@ -35,15 +35,19 @@ constexpr int ramp_window_count = count_samples(1s);
 constexpr int max_offset_count = count_samples(2s);
 
 /// The imbalance of a ramp before sample `index`, by the swing equation. After a step, the rotors
-/// and governors show a swing, and the step itself is in the account.
+/// and governors show a swing, and the step itself is in the account. So is everything before a
+/// split, whose onset the whole grid has dated: a dead island's own samples can end before it.
 double measure_earlier_mw(const DeficitEstimator& estimator, SampleIndex index) {
   const Trace& means = estimator.get_trace().get_means();
   const SampleIndex first = index - ramp_window_count;
   const bool follows_step = std::ranges::any_of(estimator.get_steps(), [&](const PowerStep& step) {
-    return step.first_index <= index && index - step.first_index < ShedSchedule::incident_count &&
-           (step.follows_fault || std::abs(step.size.mean_mw) > 2 * estimator.get_resolution_mw());
+    return step.first_index > index
+               ? step.kind == Kind::split
+               : index - step.first_index < ShedSchedule::incident_count &&
+                     (step.follows_fault ||
+                      std::abs(step.size.mean_mw) > 2 * estimator.get_resolution_mw());
   });
-  if (follows_step || first < means.get_oldest_index() || index > means.get_newest_index()) {
+  if (follows_step || first < means.get_oldest_index()) {
     return 0;
   }
   const SwingModel& model = estimator.get_swing_model();
@@ -190,8 +194,12 @@ void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t st
   for (auto drop = tally.drops.rbegin(); mw > 0 && drop != tally.drops.rend(); ++drop) {
     const bool is_recent = step.first_index - drop->step->first_index <= max_return_count;
     const bool is_near = mw < max_return_ratio * drop->mw + significant_sigmas * step.size.sigma_mw;
+    // A return and a loss at another bus make one step with no bus.
+    const bool may_include = step.kind == Kind::unlocated && !drop->step->zone.empty() &&
+                             step.first_index - drop->step->first_index <= max_offset_count;
     const bool is_return = step.zone.empty() || drop->step->zone.empty()
-                               ? is_recent && (is_near || step.kind == Kind::unread) &&
+                               ? is_recent &&
+                                     (is_near || may_include || step.kind == Kind::unread) &&
                                      (drop->step->kind != Kind::unread || step.kind == Kind::unread)
                                : step.overlaps(*drop->step) && (is_recent || is_near);
     if (is_return && drop->mw > 0) {
@@ -307,8 +315,18 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
                                                   double load_error_mw) {
   const SampleIndex now = estimator.get_newest_index();
   const std::deque<PowerStep>& steps = estimator.get_steps();
-  release_indexes_.erase(release_indexes_.begin(),
-                         release_indexes_.lower_bound(steps.empty() ? now : steps[0].first_index));
+  const SampleIndex oldest = steps.empty() ? now : steps[0].before_index;
+  release_indexes_.erase(release_indexes_.begin(), release_indexes_.lower_bound(oldest));
+  released_trips_.erase(released_trips_.begin(), released_trips_.lower_bound(oldest));
+  for (const PowerStep& step : steps) {
+    // A release passes from a refuted trip to its step, and from a step to one that takes it over.
+    const auto earlier = release_indexes_.upper_bound(step.before_index);
+    if (earlier != release_indexes_.end() && earlier->first < step.first_index) {
+      release_indexes_.emplace(step.first_index, earlier->second);
+    } else if (!step.has_trip && released_trips_.contains(step.first_index)) {
+      release_indexes_.emplace(step.first_index, now);
+    }
+  }
   const bool is_newest_sized = steps.empty() || steps.back().last_index < now;
   const std::size_t sized_count = steps.size() - (is_newest_sized ? 0 : 1);
   Tally tally{.load_error_mw = load_error_mw};
@@ -318,14 +336,13 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
   for (std::size_t index = 0; index <= sized_count; ++index) {
     const SampleIndex onset = index < sized_count ? steps[index].first_index : now + 1;
     for (; trip != estimator.get_trips().end() && trip->index <= onset; ++trip) {
-      const double inertia = estimator.get_swing_model().get_inertia(now);
       if (!trip->is_certain &&
           may_release_trip(estimator, *trip,
                            is_frequency_urgent(estimator.get_trace(), schedule_,
-                                               trip->output.mean_mw / inertia))) {
-        release_indexes_.emplace(trip->index, now);
+                                               estimate_fall_hz_per_s(estimator, *trip)))) {
+        released_trips_.insert(trip->index);
       }
-      if (!trip->is_certain && !release_indexes_.contains(trip->index)) {
+      if (!trip->is_certain && !released_trips_.contains(trip->index)) {
         uncertain_mw += trip->output.mean_mw;
         continue;
       }

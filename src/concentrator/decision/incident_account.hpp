@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "concentrator/estimation/step_release.hpp"
 
@@ -81,6 +82,8 @@ class IncidentAccount {
   SampleIndex first_index_ = 0;  ///< Of the incident before which `earlier_mw_` was measured.
   double earlier_mw_ = 0;
   std::map<SampleIndex, SampleIndex> release_indexes_;  ///< By the first sample of a step.
+  std::set<SampleIndex>
+      released_trips_;  ///< Doubtful ones. What they leave of a step is not released.
 };
 
 /// Whether frequency has fallen so far that no loss can wait for generation to return.

@@ -92,7 +92,9 @@ void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& defi
   const bool is_import_uncertain =
       import.sigma_mw > 2 * imbalance.sigma_mw &&
       std::abs(import.mean_mw - imbalance.mean_mw) < swing_sigmas * import.sigma_mw;
-  if (!follows_loss && !is_import_uncertain) {
+  if (!follows_loss && import.sigma_mw == 0) {
+    size.mean_mw = 0;  // The split preceded the samples, and governors have answered it.
+  } else if (!follows_loss && !is_import_uncertain) {
     size.mean_mw = std::min(std::clamp(imbalance.mean_mw, import.mean_mw - import.sigma_mw / 2,
                                        import.mean_mw + import.sigma_mw / 2),
                             safe_mw);
@@ -176,6 +178,7 @@ bool IslandMonitor::adopt_round(GridTime now, const wire::IncidentSummary& summa
   }
   *summary_.mutable_round() = round;
   *summary_.mutable_excluded_feeders() = summary.excluded_feeders();
+  *summary_.mutable_stuck_feeders() = summary.stuck_feeders();
   return true;
 }
 

@@ -47,6 +47,7 @@ class IslandMonitor {
     return estimator_.has_samples() && planner_.is_disturbed(estimator_);
   }
   bool has_machine() const;
+  const SplitDetector& get_detector() const { return detector_; }
   bool has_loss_before(SampleIndex index) const { return planner_.has_loss_before(index); }
   bool has_new_loss() const { return planner_.has_new_loss(estimator_); }
   const IslandGrid& get_grid() const { return grid_; }

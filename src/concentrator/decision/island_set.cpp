@@ -27,6 +27,13 @@ float get_deviation_hz(const IslandMonitor& island, BusId bus, const BusFrame& r
   return frame == nullptr ? NAN : frame->deviations_hz[island.get_grid().find_bus(bus).value()];
 }
 
+/// A dead area that was never an island of its own has rejoined, as after a blackout. Or an area is
+/// heard again that may have split off, and whose models would then show steps that are no losses.
+bool needs_restart(const IslandMonitor& island, SampleIndex index) {
+  return island.get_detector().has_energized_bus() ||
+         (island.get_detector().has_returned_area() && !island.has_loss_before(index));
+}
+
 }  // namespace
 
 IslandSet::IslandSet(const Grid& grid, const SystemOptions& options)
@@ -69,6 +76,14 @@ std::unique_ptr<IslandMonitor> IslandSet::make_monitor(std::vector<std::size_t> 
   return island;
 }
 
+/// The earlier samples do not balance, and what imbalance remains shows in the frequency.
+std::unique_ptr<IslandMonitor> IslandSet::make_rejoined_monitor(std::vector<std::size_t> buses,
+                                                                const IslandMonitor& parent) const {
+  auto island = make_monitor(std::move(buses), parent);
+  island->add_split(get_newest_index(), {}, true);
+  return island;
+}
+
 void IslandSet::add_frame(GridFrame frame) {
   frames_.push_back(std::move(frame));
   while (frames_.back().buses.index - frames_.front().buses.index > reference_count) {
@@ -85,16 +100,22 @@ void IslandSet::add_frame(GridFrame frame) {
             monitors_[index]->add_frame(frames_.back(), reported_lines);
         split && monitors_.size() < max_island_count) {
       split_island(index, *split);
+    } else if (needs_restart(*monitors_[index], get_newest_index())) {
+      frames_.erase(frames_.begin(), frames_.end() - 1);
+      monitors_[index] =
+          make_rejoined_monitor(monitors_[index]->get_grid().get_buses(), *monitors_[index]);
     }
   }
   if (monitors_.size() > 1) {
     join_islands();
+    correct_membership();
     sort_monitors();
   }
 }
 
 void IslandSet::split_island(std::size_t index, const GridSplit& split) {
   const std::unique_ptr<IslandMonitor> parent = std::move(monitors_[index]);
+  membership_.clear_angles();
   const bool follows_loss = parent->has_loss_before(split.before_index);
   std::array<std::vector<std::size_t>, 2> buses;
   for (std::size_t bus = 0; bus < split.sides.size(); ++bus) {
@@ -119,13 +140,48 @@ void IslandSet::join_islands() {
       std::vector<std::size_t> buses;
       std::ranges::merge(from->get_grid().get_buses(), to->get_grid().get_buses(),
                          std::back_inserter(buses));
-      from = make_monitor(std::move(buses), from->has_machine() ? *from : *to);
-      // The earlier samples do not balance, and what imbalance remains shows in the frequency.
-      from->add_split(readings.index, {}, true);
+      from = make_rejoined_monitor(std::move(buses), from->has_machine() ? *from : *to);
       to.reset();
       std::erase(monitors_, nullptr);
     }
   }
+}
+
+/// A move restarts both islands, so it waits for the end of their incidents.
+void IslandSet::correct_membership() {
+  const BusFrame& readings = frames_.back().buses;
+  for (const Line& line : grid_->lines) {
+    for (const auto& [bus, other_bus] :
+         {std::pair(line.from_bus, line.to_bus), std::pair(line.to_bus, line.from_bus)}) {
+      const std::size_t other_index = find_island(other_bus);
+      const IslandMonitor& own = *monitors_[find_island(bus)];
+      const IslandMonitor& other = *monitors_[other_index];
+      if (&own == &other || !own.has_machine() || !other.has_machine()) {
+        continue;
+      }
+      const FleetFrame* own_frame = own.get_estimator().get_trace().find_frame(readings.index);
+      const float bus_hz = readings.deviations_hz[to_index(bus)];
+      if (own_frame != nullptr && own.get_grid().get_buses().size() > 1 &&
+          membership_.add_slips(to_index(bus), to_index(other_bus),
+                                bus_hz - get_deviation_hz(other, other_bus, readings),
+                                bus_hz - own_frame->median_hz) &&
+          !own.has_loss_before(readings.index) && !other.has_loss_before(readings.index)) {
+        return move_bus(bus, other_index);
+      }
+    }
+  }
+}
+
+void IslandSet::move_bus(BusId bus, std::size_t to_island) {
+  std::unique_ptr<IslandMonitor>& from = monitors_[find_island(bus)];
+  std::unique_ptr<IslandMonitor>& to = monitors_[to_island];
+  std::vector<std::size_t> from_buses = from->get_grid().get_buses();
+  std::vector<std::size_t> to_buses = to->get_grid().get_buses();
+  std::erase(from_buses, to_index(bus));
+  to_buses.insert(std::ranges::lower_bound(to_buses, to_index(bus)), to_index(bus));
+  from = make_rejoined_monitor(std::move(from_buses), *from);
+  to = make_rejoined_monitor(std::move(to_buses), *to);
+  membership_.clear_angles();
 }
 
 /// Every concentrator lists the same islands in the same order.

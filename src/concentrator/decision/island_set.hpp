@@ -2,6 +2,7 @@
 
 #include "common/protocol/line_positions.hpp"
 #include "concentrator/decision/island_monitor.hpp"
+#include "concentrator/islands/membership_check.hpp"
 #include "concentrator/islands/rejoin_detector.hpp"
 
 namespace zomara {
@@ -48,8 +49,12 @@ class IslandSet {
  private:
   std::unique_ptr<IslandMonitor> make_monitor(std::vector<std::size_t> buses,
                                               const IslandMonitor& parent) const;
+  std::unique_ptr<IslandMonitor> make_rejoined_monitor(std::vector<std::size_t> buses,
+                                                       const IslandMonitor& parent) const;
   void split_island(std::size_t index, const GridSplit& split);
   void join_islands();
+  void correct_membership();
+  void move_bus(BusId bus, std::size_t to_island);
   void sort_monitors();
 
   const Grid* grid_;
@@ -61,6 +66,7 @@ class IslandSet {
   LinePositionTable line_positions_;
   Monitors monitors_;
   RejoinDetector ties_;
+  MembershipCheck membership_;
 };
 
 }  // namespace zomara

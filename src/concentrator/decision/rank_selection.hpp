@@ -11,6 +11,10 @@ namespace zomara {
 struct CutRequest {
   double target_mw = 0;  ///< What is expected to open comes nearest to this.
   double limit_mw = 0;   ///< What is open or may still open stays within this.
+  /// Until this much is expected to open, `limit_mw` bounds only that, and `relief_limit_mw` what
+  /// may open.
+  double relief_mw = 0;
+  double relief_limit_mw = 0;
   /// Ranks below one that a relay has opened on its own estimate are added up to this limit.
   double order_limit_mw = 0;
   /// Silent relays within this much of the table, or in a round, may still open. With no value,
@@ -32,6 +36,7 @@ struct CutSelection {
   std::uint32_t rank = 0;
   double expected_mw = 0;
   std::vector<FeederId> excluded;  ///< Within `rank`, and not counted. They must not follow it.
+  std::vector<FeederId> stuck;     ///< Those of `excluded` that have ignored a command.
 };
 
 /// Calls `visit(entry, is_reserved)` for each entry that is open or may open. `entries` ascend by

@@ -48,6 +48,9 @@ constexpr double remainder_log_odds = 3;
 constexpr int max_ramp_interval_count = count_samples(2s);
 constexpr double max_ramp_step_mw = 2 * ShedSchedule::min_loss_mw;
 
+/// A search among a dozen candidates tests a few hundred sets of trips.
+constexpr std::size_t max_series_count = 512;
+
 /// A ramp shows as a series of small steps, between which the level goes on moving.
 bool is_ramp(const PowerStep& step, const PowerStep& next) {
   const auto is_small = [](const PowerStep& item) {
@@ -104,6 +107,12 @@ bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size
         std::abs(mw) < ShedSchedule::min_loss_mw) {
       continue;
     }
+    if (step.zone.empty() && !step.source_shares.empty()) {
+      for (const auto& [bus, share] : step.source_shares) {
+        sources.push_back({static_cast<Eigen::Index>(bus), share * mw, 0, step.first_index});
+      }
+      continue;
+    }
     const auto bus = static_cast<Eigen::Index>(*step.likely_bus);
     sources.push_back(
         mw > 0 && mw <= step.supply_mw
@@ -120,8 +129,62 @@ bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size
   return true;
 }
 
+void BalanceFitter::replace_series(Hypothesis hypothesis) {
+  earlier_series_.push_back(std::move(series_));
+  std::erase_if(earlier_series_, [&](const EquationSeries& series) {
+    return !series.hypothesis || series.hypothesis->first_index != hypothesis.first_index ||
+           series.hypothesis->units.history_revision != hypothesis.units.history_revision;
+  });
+  const auto match = std::ranges::find_if(
+      earlier_series_, [&](const EquationSeries& item) { return item.hypothesis == hypothesis; });
+  if (match != earlier_series_.end()) {
+    series_ = std::move(*match);
+    earlier_series_.erase(match);
+    return;
+  }
+  series_ = EquationSeries{std::move(hypothesis)};
+  if (earlier_series_.size() > max_series_count) {
+    earlier_series_.pop_front();
+  }
+}
+
+/// Appends the equations of the samples from `first_index` on.
+void BalanceFitter::extend_series(const BalanceContext& context, SampleIndex first_index) {
+  const BalanceHistory& history = context.history;
+  auto first = std::ranges::lower_bound(history, first_index, {}, &BalanceSample::index);
+  while (first != history.end()) {
+    const auto count =
+        std::min<std::ptrdiff_t>(history.end() - first, LineNetwork::flow_batch_size);
+    std::vector<LineNetwork::FlowInput> inputs;
+    std::vector<double> surpluses_mw;
+    for (auto sample = first; sample != first + count; ++sample) {
+      Eigen::VectorXcd injections_mva = sum_injections_mva(context, *sample);
+      surpluses_mw.push_back(injections_mva.real().sum());
+      for (const Source& source : sources_) {
+        injections_mva[source.bus] +=
+            sample->index >= source.first && sample->index < source.end ? source.mw : 0;
+      }
+      inputs.push_back({std::move(injections_mva), &sample->loads_mw, &sample->voltages_pu});
+    }
+    for (std::size_t index = 0; LineNetwork::Flow & flow : context.network.solve_flows(inputs)) {
+      // A source at an unknown bus adds to the losses in proportion to that bus's change of angle.
+      flow.angles_rad.array() -= flow.angles_rad.mean();
+      if (series_.equations.empty()) {
+        series_.first_angles_rad = flow.angles_rad;
+        series_.unplaced_mw =
+            std::max(0.0, flow.losses_mw - inputs[index].injections_mva.real().sum());
+      }
+      series_.equations.push_back(
+          {first->index, build_equation(context, *first, surpluses_mw[index++], flow)});
+      ++first;
+    }
+  }
+}
+
+/// `surplus_mw` is that of the units over the feeders.
 BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
-                                              const BalanceSample& sample) {
+                                              const BalanceSample& sample, double surplus_mw,
+                                              const LineNetwork::Flow& flow) const {
   BalanceEquation equation{.is_valid = true};
   double noise_variance = std::pow(sample.load_noise_mw, 2);
   double model_variance = std::pow(sample.load_error_mw, 2);
@@ -168,24 +231,11 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
     }
   }
   equation.modelled_share /= energy_mw_s;
-  Eigen::VectorXcd injections_mva = sum_injections_mva(context, sample);
-  equation.surplus_mw = injections_mva.real().sum();
-  for (const Source& source : sources_) {
-    injections_mva[source.bus] +=
-        sample.index >= source.first && sample.index < source.end ? source.mw : 0;
-  }
-  auto [angles_rad, losses_mw] =
-      context.network.solve_flow(injections_mva, sample.loads_mw, sample.voltages_pu);
-  // A source at an unknown bus adds to the losses in proportion to that bus's change of angle.
-  angles_rad.array() -= angles_rad.mean();
-  if (equations_.empty()) {
-    first_angles_rad_ = angles_rad;
-    unplaced_mw_ = std::max(0.0, losses_mw - injections_mva.real().sum());
-  }
-  equation.terms_mw[BalanceEquation::unknown_flow] = 2 * typical_resistance_ratio * unplaced_mw_ *
-                                                     (angles_rad - first_angles_rad_).norm() /
-                                                     std::sqrt(angles_rad.size());
-  equation.surplus_mw -= losses_mw;
+  const auto& [angles_rad, losses_mw] = flow;
+  equation.terms_mw[BalanceEquation::unknown_flow] =
+      2 * typical_resistance_ratio * series_.unplaced_mw *
+      (angles_rad - series_.first_angles_rad).norm() / std::sqrt(angles_rad.size());
+  equation.surplus_mw = surplus_mw - losses_mw;
   equation.terms_mw[BalanceEquation::line_loss] = line_loss_error_share * losses_mw;
   const double load_mw = sample.loads_mw.sum();
   equation.noise_mw = std::sqrt(noise_variance + upset_mw * upset_mw +
@@ -213,24 +263,23 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
       std::ranges::lower_bound(steps, first, {}, &PowerStep::last_index) - steps.begin();
   const std::size_t step_count = steps.end() - open_step;
   const bool has_new_sources = update_sources(steps, first_step, history.back().tabled_mw / 2);
+  Hypothesis hypothesis{first, std::max(first - jump_count, history.front().index),
+                        context.network_revision, sources_, context.units.get_assumptions()};
   if (std::exchange(unit_revision_, context.units.get_revision()) != unit_revision_ ||
       has_new_sources || step_count != std::exchange(step_count_, step_count) ||
-      (!equations_.empty() && equations_.front().index > first)) {
-    equations_.clear();
+      (!series_.equations.empty() && series_.equations.front().index > first)) {
+    replace_series(std::move(hypothesis));
+  } else if (series_.hypothesis != hypothesis) {
+    series_.hypothesis.reset();
   }
   // A step that is detected now began a few samples ago.
-  while (!equations_.empty() && equations_.front().index < first - baseline_count) {
-    equations_.pop_front();
+  while (!series_.equations.empty() && series_.equations.front().index < first - baseline_count) {
+    series_.equations.pop_front();
   }
-  for (auto sample = std::ranges::lower_bound(
-           history, equations_.empty() ? first : equations_.back().index + 1, {},
-           &BalanceSample::index);
-       sample != history.end(); ++sample) {
-    equations_.push_back({sample->index, build_equation(context, *sample)});
-  }
+  extend_series(context, series_.equations.empty() ? first : series_.equations.back().index + 1);
 
   std::vector<BalanceEquation> equations(newest - first + 1);
-  for (const auto& [index, equation] : equations_) {
+  for (const auto& [index, equation] : series_.equations) {
     if (index >= first) {
       equations[index - first] = equation;
     }

@@ -58,6 +58,8 @@ class BalanceFitter {
     double mw = 0;
     SampleIndex first = 0;
     SampleIndex end = 0;
+
+    bool operator==(const Source&) const = default;
   };
 
   struct CachedEquation {
@@ -65,16 +67,37 @@ class BalanceFitter {
     BalanceEquation equation;
   };
 
+  /// Everything that consecutive equations depend on, beside the samples themselves.
+  struct Hypothesis {
+    SampleIndex first_index = 0;
+    SampleIndex earliest_index = 0;  ///< Of the samples that they read.
+    std::uint64_t network_revision = 0;
+    std::vector<Source> sources;
+    UnitSources::Assumptions units;
+
+    bool operator==(const Hypothesis&) const = default;
+  };
+
+  struct EquationSeries {
+    std::optional<Hypothesis> hypothesis;  ///< Empty if it has changed since the first equation.
+    std::deque<CachedEquation> equations;
+    Eigen::VectorXd first_angles_rad;  ///< At the first equation, as is the next.
+    double unplaced_mw = 0;            ///< Unmetered generation that `sources_` lacks.
+  };
+
+  void replace_series(Hypothesis hypothesis);
   bool update_sources(const std::deque<PowerStep>& steps, std::size_t first_step, double max_mw);
-  BalanceEquation build_equation(const BalanceContext& context, const BalanceSample& sample);
+  void extend_series(const BalanceContext& context, SampleIndex first_index);
+  BalanceEquation build_equation(const BalanceContext& context, const BalanceSample& sample,
+                                 double surplus_mw, const LineNetwork::Flow& flow) const;
 
   Problem problem_;
   std::optional<Oscillation> oscillation_;
   std::vector<Source> sources_;
-  std::deque<CachedEquation> equations_;
-  Eigen::VectorXd first_angles_rad_;  ///< At the first of `equations_`, as is the next.
-  double unplaced_mw_ = 0;            ///< Unmetered generation that `sources_` lacks.
-  std::size_t step_count_ = 0;        ///< Of those that were not final at the last fit.
+  EquationSeries series_;
+  /// Each sample tests nearly the same sets of trips, and then adds one equation to each.
+  std::deque<EquationSeries> earlier_series_;
+  std::size_t step_count_ = 0;  ///< Of those that were not final at the last fit.
   std::uint64_t unit_revision_ = 0;
   std::deque<std::pair<SampleIndex, double>> unread_drifts_mw_;  ///< By sample.
   std::map<std::size_t, double> unread_shares_;  ///< By bus, of the newest unread breakers.

@@ -57,6 +57,7 @@ void BalanceRecorder::set_model(const wire::GridModel& model, const std::vector<
   playback_.set_model(model, is_online);
   if (!network_ || !std::ranges::equal(open_lines_, model.open_lines())) {
     network_.emplace(*grid_, model);
+    ++network_revision_;
     open_lines_.assign(model.open_lines().begin(), model.open_lines().end());
   }
 }

@@ -35,7 +35,7 @@ class BalanceRecorder {
   void clear_history() { history_.clear(); }
 
   BalanceContext get_context() const {
-    return {*grid_, *network_, trace_.get_graph(), units_, history_};
+    return {*grid_, *network_, trace_.get_graph(), units_, history_, network_revision_};
   }
   const BalanceHistory& get_history() const { return history_; }
   const FleetTrace& get_trace() const { return trace_; }
@@ -55,6 +55,7 @@ class BalanceRecorder {
   FleetTrace trace_;
   GridPlayback playback_;
   std::optional<LineNetwork> network_;
+  std::uint64_t network_revision_ = 0;
   std::vector<std::uint32_t> open_lines_;  ///< Those that `network_` omits.
   UnitSources units_;
   BalanceHistory history_;

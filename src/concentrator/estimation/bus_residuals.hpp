@@ -15,6 +15,7 @@ struct BalanceContext {
   const BusGraph& graph;
   const UnitSources& units;
   const BalanceHistory& history;
+  std::uint64_t network_revision = 0;  ///< It changes with `network`.
 };
 
 /// By bus: the units' output less the feeders' load.

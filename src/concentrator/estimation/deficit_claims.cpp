@@ -31,6 +31,16 @@ DeficitEstimator::ClaimResult DeficitEstimator::test_claim(const TripClaim& clai
   const BalanceSample& before = *(after - (after == history.begin() ? 0 : 1));
   const double output_mw = before.units[claim.unit].get_mechanical_mw();
   const PowerEstimate loss = measure_claimed_loss(claim, output_mw);
+  const double fall_mw =
+      swing_model_->get_inertia(newest) *
+      get_trace().get_means().find_fall_hz_per_s(claim.index + 2, newest).value_or(0);
+  const bool has_fallen =
+      age >= schedule_.confirmation_count && fall_mw > min_confirmed_share * output_mw;
+  // Machines that slip poles leave their buses unreadable and the balance useless, and then trip.
+  if (!(loss.sigma_mw < output_mw && std::isfinite(loss.mean_mw)) && has_fallen &&
+      get_trace().get_sustained_deviation_hz() < -schedule_.low_fall_hz) {
+    return ClaimResult::confirmed;
+  }
   if (recorder_.get_units().is_metered(history.back(), claim.unit)) {
     if (std::abs(output_mw) < get_resolution_mw() / 2) {
       return ClaimResult::confirmed;
@@ -40,11 +50,8 @@ DeficitEstimator::ClaimResult DeficitEstimator::test_claim(const TripClaim& clai
     }
     // A step that has not been classified yet may be a fault.
     const bool is_classified = steps_.empty() || steps_.back().last_index + 1 < newest;
-    const double fall_mw =
-        swing_model_->get_inertia(newest) *
-        get_trace().get_means().find_fall_hz_per_s(claim.index + 2, newest).value_or(0);
     if (are_flows_hidden(claim)
-            ? age >= schedule_.confirmation_count && fall_mw > min_confirmed_share * output_mw
+            ? has_fallen
             : age >= schedule_.jump_count && is_classified &&
                   (loss.mean_mw - 2 * loss.sigma_mw) / output_mw > min_confirmed_share) {
       return ClaimResult::confirmed;
@@ -141,8 +148,7 @@ void DeficitEstimator::check_claims() {
   const BalanceSample& sample = recorder_.get_history().back();
   UnitSources& units = recorder_.get_units();
   for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {
-    if (units.is_metered(sample, unit) && sample.units[unit].meter.is_online == false &&
-        units.is_online(unit, sample.index) &&
+    if (units.get_status(sample, unit) == false && units.is_online(unit, sample.index) &&
         std::ranges::count(claims_, unit, &TripClaim::unit) == 0) {
       // With no earlier sample, neither the trip's time nor what has been shed for it is known.
       if (recorder_.get_history().front().index + schedule_.jump_count < sample.index) {
@@ -155,7 +161,7 @@ void DeficitEstimator::check_claims() {
   }
   // A meter that is heard again confirms an inferred trip, or refutes it.
   for (TrippedUnit& trip : trips_) {
-    if (units.is_metered(sample, trip.unit) && sample.units[trip.unit].meter.is_online == false) {
+    if (units.get_status(sample, trip.unit) == false) {
       trip.is_inferred = false;
       trip.is_certain = true;
     }

@@ -125,6 +125,15 @@ bool DeficitEstimator::update_sizes() {
       if (follows_split(step.first_index, ShedSchedule::incident_count)) {
         step.supply_mw = std::min(step.supply_mw, steps_.front().supply_mw);
       }
+      // Faults and pole slips spoil the level, and start no generation.
+      std::size_t first = index;
+      while (first > 0 && steps_[first].first_index - steps_[first - 1].last_index <
+                              ShedSchedule::lasting_loss_count) {
+        --first;
+      }
+      if (step.follows_fault) {
+        step.supply_mw = std::min(step.supply_mw, steps_[first].supply_mw);
+      }
     }
   }
   return has_converged;

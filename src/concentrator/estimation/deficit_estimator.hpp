@@ -30,6 +30,9 @@ class DeficitEstimator {
   /// `first_index`, `size`, `supply_mw` and `extra_mw`, and the estimator needs a sample.
   void add_split(PowerStep step);
 
+  /// Whether the island was found at most `count` samples before `index`.
+  bool follows_split(SampleIndex index, int count) const;
+
   /// Whether a fresh table lets the unit be commanded.
   bool is_unit_armed(std::size_t unit) const;
 
@@ -109,8 +112,6 @@ class DeficitEstimator {
   };
 
   Response measure_response(SampleIndex last, int count) const;
-  /// Whether the island was found at most `count` samples before `index`.
-  bool follows_split(SampleIndex index, int count) const;
   void update_models();
   void fit_steps();
   bool update_sizes();

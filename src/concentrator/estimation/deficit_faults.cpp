@@ -96,11 +96,14 @@ bool DeficitEstimator::is_fault(const PowerStep& step, const BusResiduals& resid
   // On a small grid, a fault lowers every voltage alike. So do trips that leave few machines.
   const Trace& means = get_trace().get_means();
   const bool explains_dip =
-      step.has_trip && step.is_explained &&
+      step.has_trip && step.has_pickup && step.is_explained &&
       drawn_mvar < max_load_mvar_share * load_mw + dip_mvar_share * unknown_mvar;
+  // A surplus lowers no voltage.
+  const double lost_mw =
+      step.has_trip && !step.has_pickup ? 0 : moved_mw + std::min(step.size.mean_mw, 0.0);
   const bool has_dip = !explains_dip && means.get_point(step.before_index).voltage_pu -
                                                 means.get_point(step.last_index + 1).voltage_pu >
-                                            min_dip_pu + max_dip_pu_per_load * moved_mw / load_mw;
+                                            min_dip_pu + max_dip_pu_per_load * lost_mw / load_mw;
   // A resistive fault absorbs few Mvar, but draws more than any source gave, at a low voltage.
   const Eigen::VectorXd ratios =
       find_by_index(recorder_.get_history(), step.last_index + 1)
@@ -147,10 +150,14 @@ bool DeficitEstimator::detect_sag(PowerStep& step, const BusResiduals& residuals
   // On a grid with few buses, only the frequency after the jump shows that it moved no power.
   const double pickup_hz =
       -residuals.pickup_mw * to_seconds(age * sample_period) / swing_model_->get_inertia(newest);
+  // A model that has missed the jump of its own bus slips too.
+  const bool has_lost_readings =
+      residuals.zones != get_trace().get_graph().list_zones(history.back().is_missing) ||
+      find_by_index(history, step.before_index)->is_missing != history.back().is_missing;
   const bool is_sag =
       age <= max_sag_age &&
       (misfit ? *misfit > max_network_misfit && (upsets_playback || dip_pu > min_dip_pu)
-              : age > 1 && upsets_playback &&
+              : age > 1 && upsets_playback && !has_lost_readings &&
                     std::abs(opened_mw) < std::abs(residuals.pickup_mw) / 10 &&
                     measure_slip_hz(recorder_.get_context(), step.before_index) / pickup_hz >
                         max_slip_share);
@@ -271,15 +278,21 @@ void DeficitEstimator::track_fault(PowerStep& step) {
 /// The few upset samples between two steps can size neither, while their sum is well known. The
 /// later step then takes over the earlier one.
 void DeficitEstimator::merge_unresolved_steps() {
-  const auto is_unresolved = [](const PowerStep& step) {
+  const auto is_upset = [](const PowerStep& step) {
     return step.follows_fault && !step.is_final && !step.has_trip && step.kind <= Kind::cleared &&
-           step.kind != Kind::fault &&
-           step.size.sigma_mw > max_size_error_share * std::abs(step.size.mean_mw);
+           step.kind != Kind::fault;
+  };
+  const auto is_unresolved = [](const PowerStep& step) {
+    return step.size.sigma_mw > max_size_error_share * std::abs(step.size.mean_mw);
   };
   for (std::size_t index = 1; index < steps_.size(); ++index) {
     const PowerStep& earlier = steps_[index - 1];
     PowerStep& later = steps_[index];
-    if (is_unresolved(earlier) && is_unresolved(later) &&
+    const bool are_losses =
+        earlier.size.mean_mw > get_resolution_mw() && later.size.mean_mw > get_resolution_mw();
+    if (is_upset(earlier) && is_upset(later) &&
+        (are_losses ? is_unresolved(earlier) || is_unresolved(later)
+                    : is_unresolved(earlier) && is_unresolved(later)) &&
         get_newest_index() - later.last_index > ShedSchedule::max_fault_count &&
         sum_steps(index - 1, index + 1).sigma_mw <
             std::max(earlier.size.sigma_mw, later.size.sigma_mw)) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "concentrator/estimation/deficit_estimator.hpp"
+#include "concentrator/estimation/network_check.hpp"
 
 namespace zomara {
 namespace {
@@ -19,6 +20,20 @@ constexpr double min_absence_sigmas = 3;
 /// Trips are tested again at this interval, for one swing of the slowest machine.
 constexpr int review_period_count = count_samples(100ms);
 constexpr int max_review_count = count_samples(1200ms);
+
+/// The trip of the largest unit lowers the voltage of its bus by half of this. An unbalanced fault
+/// holds the export of that bus as flat as the trip only at a lower voltage.
+constexpr double max_trip_dip_pu = 0.2;
+
+/// The search exchanges the candidates of one zone in pairs, so its cost is about their number
+/// squared, times the buses. This keeps it near half of the time after which relays decide alone.
+/// It is 4 from 1,300 buses, and restricts no grid of up to 222.
+std::size_t get_max_zone_candidate_count(std::size_t bus_count) {
+  constexpr double max_cost = 32'000;
+  constexpr double min_count = 4;
+  return static_cast<std::size_t>(
+      std::max(min_count, std::sqrt(max_cost / static_cast<double>(bus_count))));
+}
 
 /// Adds, removes or exchanges one candidate at a time, while that improves `get_score` of the mask.
 unsigned search_masks(unsigned mask, std::size_t candidate_count, const auto& get_score,
@@ -43,8 +58,9 @@ unsigned search_masks(unsigned mask, std::size_t candidate_count, const auto& ge
 /// The only sample between a trip and a step at `onset` may hold a part of that step, so both
 /// become one. Returns whether they have.
 bool DeficitEstimator::extend_trip_step(SampleIndex onset) {
-  if (steps_.empty() || !steps_.back().has_trip || steps_.back().has_certain_trip ||
-      steps_.back().kind == PowerStep::Kind::cleared || onset > steps_.back().last_index + 2) {
+  if (steps_.empty() || !steps_.back().has_trip || !steps_.back().has_pickup ||
+      steps_.back().has_certain_trip || steps_.back().kind == PowerStep::Kind::cleared ||
+      onset > steps_.back().last_index + 2) {
     return false;
   }
   steps_.back().last_index = onset + schedule_.jump_count - 2;
@@ -61,7 +77,8 @@ void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& resi
       recorder_.get_context(), get_trace(), residuals, step.before_index, history.back().index);
   std::multimap<double, std::uint32_t, std::greater<>> ranking;
   for (std::uint32_t unit = 0; unit < before.units.size(); ++unit) {
-    if (recorder_.get_units().get_output(history.back(), unit).source < UnitOutput::Source::model) {
+    if (!recorder_.get_units().may_infer_trip(history.back(), unit) ||
+        !recorder_.get_units().is_online(unit, history.back().index)) {
       continue;
     }
     const BusId bus = grid_->units[unit].bus;
@@ -93,15 +110,19 @@ void DeficitEstimator::find_candidates(PowerStep& step, const BusResiduals& resi
       recorder_.get_units().set_trip(unit, step.first_index);
       swing_model_->set_trip(unit, step.first_index);
       fit_steps();
-    } else if (output.mean_mw > std::max(get_resolution_mw(), max_return_ratio * dropped_mw) &&
+    } else if (output.mean_mw > get_resolution_mw() &&
                (is_at_fault || fall_mw > min_trip_share * lowest_mw) &&
                (drawn_mw > min_candidate_sigmas * error_mw || step.follows_fault)) {
+      step.may_be_return |= output.mean_mw < max_return_ratio * dropped_mw;
       ranking.emplace(std::abs(drawn_mw) - std::abs(fall_mw - output.mean_mw), unit);
     }
   }
   step.candidates.clear();
+  std::map<std::size_t, std::size_t> zone_counts;
   for (const auto& [explained_mw, unit] : ranking) {
-    if (step.candidates.size() < max_candidate_count) {
+    if (step.candidates.size() < max_candidate_count &&
+        ++zone_counts[residuals.zones[to_index(grid_->units[unit].bus)]] <=
+            get_max_zone_candidate_count(grid_->buses.size())) {
       step.candidates.push_back(unit);
     }
   }
@@ -169,7 +190,7 @@ TripCircumstances DeficitEstimator::describe_trip(const PowerStep& step, std::ui
   }
   return {.age = get_newest_index() - step.last_index,
           .is_station_silent = recorder_.get_history().back().is_missing[to_index(bus)] &&
-                               std::ranges::count(grid_->substations, bus, &Substation::bus) > 0,
+                               get_trace().has_relay(to_index(bus)),
           .is_hidden = is_hidden,
           .load_share = output_mw / swing_model_->get_load_mw(),
           .may_have_cleared = std::ranges::any_of(steps_, may_be_clearing)};
@@ -185,7 +206,7 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
     });
   };
   std::erase_if(step.candidates, [&](std::uint32_t unit) {
-    return recorder_.get_units().is_metered(recorder_.get_history().back(), unit) ||
+    return !recorder_.get_units().may_infer_trip(recorder_.get_history().back(), unit) ||
            (find_trip(unit) == trips_.end() && !recorder_.get_units().is_online(unit, newest));
   });
   if (step.candidates.empty()) {
@@ -199,6 +220,7 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
       certain_mask |= trip->is_certain ? 1U << index : 0;
     }
   }
+  const bool had_trip = mask != 0;
   const BalanceContext context = recorder_.get_context();
   const ZoneFit zone_fit(context, steps_, step);
   std::map<unsigned, TripScore> scores;
@@ -227,6 +249,11 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
     }
   }
   const TripScore& best = get_score(mask);
+  step.has_fault_dip =
+      std::popcount(mask) == 1 && !step.follows_fault && step.last_index < newest &&
+      compute_phasor_changes(context.history, step.before_index, step.last_index + 1)
+              .real()
+              .minCoeff() < -max_trip_dip_pu;
   // No replay repairs the models after a series of faults, or while phasors recover slowly, so
   // frequency must confirm them wherever it has had time to, or can wait.
   const bool cannot_wait =
@@ -254,7 +281,13 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
   }
   step.has_certain_trip = mask != 0 && (mask & ~certain_mask) == 0;
   step.is_explained = best.is_explained;
-  if (mask != 0 && !best.remainder_zone.empty() && step.kind == PowerStep::Kind::unlocated) {
+  // A step whose trips have been refuted is the loss of a source, or load, at the bus of its flows.
+  if (had_trip && mask == 0 && !best.remainder_zone.empty()) {
+    step.likely_bus = best.remainder_zone.front();
+    step.zone = best.remainder_zone;
+  }
+  if ((mask != 0 || had_trip) && !best.remainder_zone.empty() &&
+      step.kind == PowerStep::Kind::unlocated) {
     step.kind = PowerStep::Kind::located;
     step.zone = best.remainder_zone;
   }

@@ -20,6 +20,9 @@ constexpr double min_flow_share = 0.55;
 constexpr double max_flow_share = 1.6;
 constexpr double max_other_flow_share = 0.5;
 
+/// A bus with a smaller share of a loss is within those errors.
+constexpr double min_source_share = 0.2;
+
 /// Falling voltage relieves at most two thirds of a step, and the rotors give the rest.
 constexpr double min_pickup_share = 0.2;
 
@@ -46,6 +49,39 @@ double find_lowest_voltage_pu(const BalanceHistory& history, const PowerStep& st
     }
   }
   return lowest_pu;
+}
+
+/// Whether a bolted fault in `step` was in a zone of several buses. The ends of a line are in one
+/// zone if either has no reading, and the flows then cannot show that it has opened.
+bool has_hidden_fault(const BalanceHistory& history, const PowerStep& step,
+                      const BusResiduals& residuals) {
+  PowerStep joined{.first_index = step.first_index, .last_index = step.last_index};
+  for (std::size_t bus = 0; bus < residuals.zones.size(); ++bus) {
+    if (residuals.zones[bus] != bus) {
+      joined.zone.insert(joined.zone.end(), {bus, residuals.zones[bus]});
+    }
+  }
+  return !joined.zone.empty() && find_lowest_voltage_pu(history, joined) < max_bolted_voltage_pu;
+}
+
+/// The buses whose `flows_mw` together account for a loss of `mw`, if there are several.
+std::vector<std::pair<std::size_t, double>> list_source_shares(const Eigen::VectorXd& flows_mw,
+                                                               double mw) {
+  std::vector<std::pair<std::size_t, double>> shares;
+  double sum_mw = 0;
+  for (Eigen::Index bus = 0; bus < flows_mw.size(); ++bus) {
+    if (flows_mw[bus] > std::max(min_source_share * mw, ShedSchedule::min_loss_mw)) {
+      shares.emplace_back(bus, flows_mw[bus]);
+      sum_mw += flows_mw[bus];
+    }
+  }
+  if (shares.size() < 2 || sum_mw < min_flow_share * mw || sum_mw > max_flow_share * mw) {
+    return {};
+  }
+  for (auto& [bus, share] : shares) {
+    share /= sum_mw;
+  }
+  return shares;
 }
 
 /// Line losses hardly depend on where in a few adjacent buses a source is. But buses with no relay
@@ -125,10 +161,12 @@ std::optional<SampleIndex> DeficitEstimator::detect_step() const {
 
 void DeficitEstimator::classify_step(PowerStep& step) {
   if (step.kind == Kind::gap) {
-    // Its bus serves only to compute the line losses.
+    // Its bus serves only to compute the line losses. Swings can blur the later samples, which is
+    // no evidence against the bus that an earlier one has shown.
     if (step.size.mean_mw > get_resolution_mw()) {
-      step.likely_bus =
+      const auto bus =
           locate_by_voltages(recorder_.get_context(), step.before_index, step.size.mean_mw);
+      step.likely_bus = bus ? bus : step.likely_bus;
     }
     return;
   }
@@ -178,14 +216,9 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
                              remove_open_line_flows(recorder_.get_context(), residuals,
                                                     step.before_index, step.last_index + 1);
   const double flow_mw = flows_mw.maxCoeff(&bus);
-  // The ends of a line are in one zone if the fault has left either with no reading.
   const BalanceSample& before = *find_by_index(recorder_.get_history(), step.before_index);
   const bool may_hide_line =
-      step.kind == Kind::cleared &&
-      residuals.zones != get_trace().get_graph().list_zones(before.is_missing) &&
-      find_lowest_voltage_pu(recorder_.get_history(),
-                             {.first_index = step.first_index, .last_index = step.last_index}) <
-          max_bolted_voltage_pu;
+      step.kind == Kind::cleared && has_hidden_fault(recorder_.get_history(), step, residuals);
   // A line that is open after a fault has probably cleared it, whatever it carried before.
   const Eigen::VectorXd line_flows_mw =
       step.kind == Kind::cleared ? residuals.drawn_mva.real() : flows_mw;
@@ -193,6 +226,7 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
       may_hide_line || (-line_flows_mw.minCoeff() >
                             std::max(moved_mw, max_other_flow_share * line_flows_mw.maxCoeff()) &&
                         line_flows_mw.maxCoeff() > max_flow_share * moved_mw);
+  step.source_shares = list_source_shares(flows_mw, step.size.mean_mw);
   flows_mw[bus] = 0;
   const bool is_located =
       flow_mw > min_flow_share * size_mw &&
@@ -204,8 +238,9 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
   if (flow_mw > min_flow_share / 2 * size_mw) {
     step.likely_bus = source_bus;
   }
+  // A trip has a jump of phase, and the drift of a model has none.
   step.may_be_trip = false;
-  for (std::size_t unit = 0; is_located && unit < grid_->units.size(); ++unit) {
+  for (std::size_t unit = 0; is_located && !step.is_gradual && unit < grid_->units.size(); ++unit) {
     step.may_be_trip |= std::cmp_equal(residuals.zones[to_index(grid_->units[unit].bus)], bus) &&
                         !recorder_.get_units().is_metered(recorder_.get_history().back(), unit);
   }
@@ -217,7 +252,8 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
       -sum_injections_mva(recorder_.get_context(), before).real().sum() - size_mw;
   const bool is_source = !step.has_trip && step.size.mean_mw > 0 && flow_mw > get_resolution_mw() &&
                          flows_mw.maxCoeff() < max_other_flow_share * flow_mw;
-  step.site_mw = is_source && other_supply_mw > get_resolution_mw()
+  step.has_other_supply = other_supply_mw > get_resolution_mw();
+  step.site_mw = is_source && step.has_other_supply
                      ? estimate_site_mw(recorder_.get_context(), step, source_bus,
                                         is_located ? size_mw : flow_mw, other_supply_mw)
                      : 0;
@@ -272,6 +308,15 @@ bool DeficitEstimator::has_hidden_jump() const {
 bool DeficitEstimator::is_gradual(const PowerStep& step) const {
   const BalanceHistory& history = recorder_.get_history();
   const double min_size_mw = std::abs(step.size.mean_mw) - 2 * step.size.sigma_mw;
+  // Two jumps in close succession are smooth too, but an oscillation moves by at most twice the
+  // amplitude that it has had.
+  double amplitude_mw = get_resolution_mw();
+  for (const UnitValues& values : find_by_index(history, step.before_index)->units) {
+    amplitude_mw += values.swing_mw;
+  }
+  if (min_size_mw > 2 * amplitude_mw) {
+    return false;
+  }
   for (SampleIndex index = step.first_index; index <= step.last_index + 1; ++index) {
     if (!(measure_abruptness_mw(index) < min_pickup_share * min_size_mw)) {
       return false;

@@ -106,7 +106,12 @@ bool FleetTrace::add_frame(BusFrame readings) {
       frame.voltages_pu[bus] = frame.phasors.voltages_pu[bus];
     }
   }
-  if (3 * std::ssize(valid_hz) < bus_count) {
+  // A sample that is missing at a jump loses that jump's flows. So a few buses bridge a hole that
+  // is too short to be sized as a gap.
+  if (3 * std::ssize(valid_hz) >= bus_count) {
+    quorum_index_ = frame.index;
+  } else if (valid_hz.empty() || frames_.empty() ||
+             frame.index - quorum_index_ >= ShedSchedule::min_outage_count) {
     return false;
   }
   const auto lowest = valid_hz.begin() + (valid_hz.size() > 1 ? 1 : 0);
@@ -230,6 +235,18 @@ double FleetTrace::measure_oscillation_hz() const {
     }
   }
   return std::max(std::ranges::min(rises_hz), highest_hz / 2);
+}
+
+double FleetTrace::measure_crest_hz() const {
+  constexpr int half_period_count = count_samples(2s);
+  const SampleIndex now = means_.get_newest_index();
+  double crest_hz = 0;
+  for (SampleIndex index = now - half_period_count; index < now; index += 2) {
+    crest_hz = std::max(
+        crest_hz,
+        means_.find_median(&TracePoint::deviation_hz, index - 2 * jump_count_, index).value_or(0));
+  }
+  return crest_hz;
 }
 
 double FleetTrace::estimate_export_noise_mw(std::size_t bus) const {

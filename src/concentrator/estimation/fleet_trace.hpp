@@ -67,6 +67,14 @@ class FleetTrace {
   /// How far an oscillation of the last 8 s may take the mean frequency.
   double measure_oscillation_hz() const;
 
+  bool has_relay(std::size_t bus) const { return has_relay_[bus]; }
+
+  /// The highest deviation within half a period of the slowest swing, or 0.
+  double measure_crest_hz() const;
+
+  /// Whether frequency is no lower than the trough after that crest, in an oscillation that grows.
+  bool is_in_trough() const { return -get_sustained_deviation_hz() < 2 * measure_crest_hz(); }
+
   /// Whether the readings of `bus` are ignored, because they contradict the other buses.
   bool is_excluded(std::size_t bus) const { return comparison_.is_excluded(bus); }
 
@@ -104,6 +112,7 @@ class FleetTrace {
   double curvature_scale_hz_ = 0;
   double jump_curvature_hz_ = 0;   ///< The largest of the newest jump.
   bool is_jump_isolated_ = false;  ///< It cannot be the clearing of a fault.
+  SampleIndex quorum_index_ = 0;   ///< The newest sample with readings from a third of the buses.
   SampleIndex jump_index_ = to_sample_index(distant_past);
 };
 

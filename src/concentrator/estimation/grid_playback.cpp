@@ -1,14 +1,10 @@
 #include "concentrator/estimation/grid_playback.hpp"
 
 #include <algorithm>
-#include <numbers>
 #include <numeric>
 
 namespace zomara {
 namespace {
-
-constexpr int steps_per_sample = 4;
-constexpr double step_s = to_seconds(sample_period) / steps_per_sample;
 
 /// No measurement gives a unit's Mvar. This is the middle of its usual range, on its rating.
 constexpr double reactive_pu = 0.3;
@@ -23,7 +19,8 @@ constexpr double max_slip_pu = 0.1;
 /// The longest fault, with a step before it and the samples that size it.
 constexpr std::size_t max_checkpoint_count = 2 * ShedSchedule::max_fault_count;
 
-/// The errors are those of the sum over all units, in which most of each unit's own cancels.
+/// The errors are those of the sum over all units, in which most of each unit's own cancels. The
+/// value after the last `error` changes nothing.
 Unit apply_error(Unit unit, MachineError error) {
   MachineData& machine = unit.machine;
   if (error == MachineError::reactance) {
@@ -50,7 +47,7 @@ Unit apply_error(Unit unit, MachineError error) {
 /// behind its lines. Returns their reactance for each MVA of those machines, or 0 for a measured
 /// bus.
 double compute_line_reactance_per_mva(const Grid& grid, BusId bus) {
-  if (std::ranges::count(grid.substations, bus, &Substation::bus) > 0) {
+  if (std::ranges::find(grid.feeders, bus, &Feeder::bus) != grid.feeders.end()) {
     return 0;
   }
   double susceptance_mva = 0;
@@ -61,16 +58,12 @@ double compute_line_reactance_per_mva(const Grid& grid, BusId bus) {
   return susceptance_mva > 0 ? 1 / susceptance_mva : 0;
 }
 
-double interpolate_voltage_pu(const BusFrame& previous, const BusFrame& frame, std::size_t bus,
-                              int step) {
-  return previous.voltages_pu[bus] +
-         (frame.voltages_pu[bus] - previous.voltages_pu[bus]) * step / steps_per_sample;
-}
-
 }  // namespace
 
 GridPlayback::GridPlayback(const Grid& grid, const SystemOptions& options)
-    : nominal_hz_(options.nominal_hz), undervoltage_pu_(options.undervoltage_pu) {
+    : nominal_hz_(options.nominal_hz),
+      undervoltage_pu_(options.undervoltage_pu),
+      machines_(grid.units.size(), variant_count, nominal_hz_) {
   std::vector<double> ratings_mva(grid.buses.size());
   for (const Unit& unit : grid.units) {
     ratings_mva[to_index(unit.bus)] += unit.is_synchronous() ? unit.rating_mva : 0;
@@ -79,20 +72,20 @@ GridPlayback::GridPlayback(const Grid& grid, const SystemOptions& options)
     unit.machine.transformer_pu +=
         ratings_mva[to_index(unit.bus)] * compute_line_reactance_per_mva(grid, unit.bus);
     units_.push_back({.governor = Governor<>(unit, nominal_hz_)});
-    units_.back().variants.back() = std::move(unit);
+    units_.back().unit = std::move(unit);
   }
 }
 
 void GridPlayback::set_model(const wire::GridModel& model, const std::vector<bool>& is_online) {
   for (int index = 0; index < model.units_size(); ++index) {
     units_[index].is_online = is_online[index];
-    auto& variants = units_[index].variants;
-    if (variants.back().is_synchronous() && model.units(index).kinetic_energy_mw_s() > 0) {
-      variants.back().inertia_h_s =
-          model.units(index).kinetic_energy_mw_s() / variants.back().rating_mva;
+    Unit& unit = units_[index].unit;
+    if (unit.is_synchronous() && model.units(index).kinetic_energy_mw_s() > 0) {
+      unit.inertia_h_s = model.units(index).kinetic_energy_mw_s() / unit.rating_mva;
     }
-    for (int error = 0; error < machine_error_count; ++error) {
-      variants[error] = apply_error(variants.back(), static_cast<MachineError>(error));
+    for (int variant = 0; variant < variant_count; ++variant) {
+      units_[index].kinetic_energies_mw_s[variant] =
+          apply_error(unit, static_cast<MachineError>(variant)).get_kinetic_energy_mw_s();
     }
   }
 }
@@ -101,7 +94,7 @@ void GridPlayback::set_outputs(const UnitStates& units) {
   const PlaybackPoint* point = find_point(to_sample_index(units.get_telemetry_time()));
   for (std::size_t index = 0; index < units_.size(); ++index) {
     const UnitStates::State& state = units.get_states()[index];
-    const Unit& unit = units_[index].variants.back();
+    const Unit& unit = units_[index].unit;
     const double governor_mw = point == nullptr ? 0 : point->units[index].governor_mw;
     units_[index].output_mw = std::clamp(state.is_online ? state.output_mw - governor_mw : 0,
                                          unit.get_min_mw(), unit.max_mw);
@@ -111,11 +104,11 @@ void GridPlayback::set_outputs(const UnitStates& units) {
   }
 }
 
-void GridPlayback::start_machines(UnitModel& model, const BusFrame& frame,
-                                  double inertial_mw) const {
-  model.machines.clear();
-  for (int variant = 0; variant < variant_count && model.variants[0].is_synchronous(); ++variant) {
-    const Unit& unit = model.variants[variant];
+void GridPlayback::start_machines(std::size_t unit_index, const BusFrame& frame,
+                                  double inertial_mw) {
+  UnitModel& model = units_[unit_index];
+  for (int variant = 0; variant < variant_count && model.unit.is_synchronous(); ++variant) {
+    const Unit unit = apply_error(model.unit, static_cast<MachineError>(variant));
     const bool has_mvar_error = static_cast<MachineError>(variant) == MachineError::mvar;
     const double voltage_pu = frame.voltages_pu[to_index(unit.bus)];
     // The exciter keeps the terminal voltage at which it starts, so that must be the usual one.
@@ -126,40 +119,35 @@ void GridPlayback::start_machines(UnitModel& model, const BusFrame& frame,
         model.setpoint_mw / unit.rating_mva + std::clamp(inertial_mw / unit.rating_mva, -0.5, 0.5),
         reactive_pu + regulation_pu + (has_mvar_error ? reactive_sigma_pu : 0));
     const double speed_pu = frame.deviations_hz[to_index(unit.bus)] / nominal_hz_;
-    model.machines.emplace_back(unit, voltage_pu, power_pu, speed_pu)
-        .update_derivatives(voltage_pu, model.setpoint_mw / unit.rating_mva,
-                            {.damping_speed_pu = speed_pu});
+    SynchronousMachine<double> machine(unit, voltage_pu, power_pu, speed_pu);
+    machine.update_derivatives(voltage_pu, model.setpoint_mw / unit.rating_mva,
+                               {.damping_speed_pu = speed_pu});
+    machines_.set_machine(unit_index, variant, machine);
   }
 }
 
-/// Each model works in the frame of its own bus, where the voltage is real.
-void GridPlayback::advance_machines(const BusFrame& previous, const BusFrame& frame) {
-  for (int step = 1; step <= steps_per_sample; ++step) {
-    double damping_mva = 1e-9;
-    double weighted_speed_pu = 0;
-    for (UnitModel& model : units_) {
-      const Unit& unit = model.variants.back();
-      for (SynchronousMachine<double>& machine : model.machines) {
-        machine.advance_time(step_s, 2 * std::numbers::pi * nominal_hz_,
-                             frame.deviations_hz[to_index(unit.bus)] / nominal_hz_);
-      }
-      if (model.is_online && unit.is_synchronous()) {
-        damping_mva += unit.damping_pu * unit.rating_mva;
-        weighted_speed_pu +=
-            unit.damping_pu * unit.rating_mva * model.machines.back().get_speed_pu();
-      }
-    }
-    const DerivativeContext<double> context{.damping_speed_pu = weighted_speed_pu / damping_mva,
-                                            .slope_gain_per_s = 1 / step_s};
-    for (UnitModel& model : units_) {
-      const Unit& unit = model.variants.back();
-      for (SynchronousMachine<double>& machine : model.machines) {
-        machine.update_derivatives(
-            interpolate_voltage_pu(previous, frame, to_index(unit.bus), step),
-            model.setpoint_mw / unit.rating_mva, context);
-      }
+bool GridPlayback::has_slipped(std::size_t unit) const {
+  for (int variant = 0; variant < variant_count && units_[unit].unit.is_synchronous(); ++variant) {
+    const MachineBank::Output& machine = machines_.get_output(unit, variant);
+    if (!(machine.real_emf_pu > 0 && std::abs(machine.speed_pu) < max_slip_pu)) {
+      return true;
     }
   }
+  return false;
+}
+
+void GridPlayback::advance_machines(const BusFrame& previous, const BusFrame& frame) {
+  std::vector<MachineBank::Input> inputs;
+  inputs.reserve(units_.size());
+  for (const UnitModel& model : units_) {
+    const Unit& unit = model.unit;
+    const std::size_t bus = to_index(unit.bus);
+    inputs.push_back(
+        {previous.voltages_pu[bus], frame.voltages_pu[bus], frame.deviations_hz[bus] / nominal_hz_,
+         model.setpoint_mw / unit.rating_mva,
+         model.is_online && unit.is_synchronous() ? unit.damping_pu * unit.rating_mva : 0});
+  }
+  machines_.advance_sample(inputs);
 }
 
 std::vector<UnitResponse> GridPlayback::read_units(const BusFrame& frame) const {
@@ -169,19 +157,19 @@ std::vector<UnitResponse> GridPlayback::read_units(const BusFrame& frame) const 
     UnitResponse& response = responses[index];
     response.setpoint_mw = model.setpoint_mw;
     response.governor_mw = model.governor.get_response_mw();
-    response.deviation_hz = frame.deviations_hz[to_index(model.variants.back().bus)];
-    if (model.machines.empty()) {
+    response.deviation_hz = frame.deviations_hz[to_index(model.unit.bus)];
+    if (!model.unit.is_synchronous()) {
       continue;
     }
-    const auto get_inertial_mw = [&model](int variant) {
-      return -2 * model.variants[variant].get_kinetic_energy_mw_s() *
-             model.machines[variant].get_acceleration_pu_per_s();
+    const auto get_inertial_mw = [&](int variant) {
+      return -2 * model.kinetic_energies_mw_s[variant] *
+             machines_.get_output(index, variant).acceleration_pu_per_s;
     };
-    response.deviation_hz = nominal_hz_ * model.machines.back().get_speed_pu();
-    const SynchronousMachine<double>& machine = model.machines.back();
-    const double voltage_pu = frame.voltages_pu[to_index(model.variants.back().bus)];
-    response.mvar = model.variants.back().rating_mva * machine.get_susceptance_pu() * voltage_pu *
-                    (machine.get_emf_pu().real() - voltage_pu);
+    const MachineBank::Output& machine = machines_.get_output(index, machine_error_count);
+    response.deviation_hz = nominal_hz_ * machine.speed_pu;
+    const double voltage_pu = frame.voltages_pu[to_index(model.unit.bus)];
+    response.mvar = model.unit.rating_mva * machine.susceptance_pu * voltage_pu *
+                    (machine.real_emf_pu - voltage_pu);
     response.inertial_mw = get_inertial_mw(machine_error_count);
     for (int error = 0; error < machine_error_count; ++error) {
       response.errors_mw[error] = get_inertial_mw(error) - response.inertial_mw;
@@ -237,17 +225,14 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
   }
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
     UnitModel& model = units_[unit];
-    const bool has_slipped = std::ranges::any_of(model.machines, [&](const auto& machine) {
-      return !(machine.get_emf_pu().real() > 0 && std::abs(machine.get_speed_pu()) < max_slip_pu);
-    });
-    const double voltage_pu = frame.phasors.voltages_pu[to_index(model.variants.back().bus)];
-    if (previous == nullptr || (has_slipped && voltage_pu > undervoltage_pu_) ||
+    const double voltage_pu = frame.phasors.voltages_pu[to_index(model.unit.bus)];
+    if (previous == nullptr || (has_slipped(unit) && voltage_pu > undervoltage_pu_) ||
         (model.has_started_in_fault && std::abs(voltage_pu - 1) < 0.02)) {
       model.setpoint_mw = model.output_mw;
-      start_machines(model, frame.phasors, 0);
+      start_machines(unit, frame.phasors, 0);
     } else if (model.needs_restart) {
       model.setpoint_mw = model.output_mw;
-      start_machines(model, frame.phasors, points_.back().units[unit].inertial_mw);
+      start_machines(unit, frame.phasors, points_.back().units[unit].inertial_mw);
     }
     model.needs_restart = false;
   }
@@ -261,16 +246,15 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
 }
 
 void GridPlayback::save_checkpoint(SampleIndex index) {
-  Checkpoint checkpoint;
-  if (checkpoints_.size() >= max_checkpoint_count) {
-    checkpoint = std::move(checkpoints_.front());
+  const bool is_full = checkpoints_.size() >= max_checkpoint_count;
+  Checkpoint checkpoint = is_full ? std::move(checkpoints_.front()) : Checkpoint{0, machines_};
+  if (is_full) {
     checkpoints_.pop_front();
+    checkpoint.machines = machines_;
   }
   checkpoint.index = index;
-  checkpoint.machines.resize(units_.size());
   checkpoint.has_started_in_fault.resize(units_.size());
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
-    checkpoint.machines[unit] = units_[unit].machines;
     checkpoint.has_started_in_fault[unit] = units_[unit].has_started_in_fault;
   }
   checkpoints_.push_back(std::move(checkpoint));
@@ -281,8 +265,8 @@ bool GridPlayback::replay_machines(std::span<const BusFrame> frames) {
   if (start == nullptr) {
     return false;
   }
+  machines_ = start->machines;
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
-    units_[unit].machines = start->machines[unit];
     units_[unit].has_started_in_fault = start->has_started_in_fault[unit];
   }
   checkpoints_.erase(checkpoints_.end() - std::ssize(frames) + 1, checkpoints_.end());

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "concentrator/estimation/fleet_trace.hpp"
+#include "concentrator/estimation/machine_bank.hpp"
 #include "model/ac/governor.hpp"
-#include "model/ac/machine.hpp"
 
 namespace zomara {
 
@@ -54,8 +54,8 @@ class GridPlayback {
   static constexpr int variant_count = machine_error_count + 1;
 
   struct UnitModel {
-    std::array<Unit, variant_count> variants;          ///< The last has no error.
-    std::vector<SynchronousMachine<double>> machines;  ///< By variant. Empty for an inverter.
+    Unit unit;  ///< With no error, as is the last variant.
+    std::array<double, variant_count> kinetic_energies_mw_s{};
     Governor<> governor;
     double output_mw = 0;
     double setpoint_mw = 0;
@@ -65,15 +65,16 @@ class GridPlayback {
     bool has_started_in_fault = false;  ///< Its exciters then hold the wrong voltage.
   };
 
-  /// The machines at one sample, by unit.
+  /// The machines at one sample.
   struct Checkpoint {
     SampleIndex index = 0;
-    std::vector<std::vector<SynchronousMachine<double>>> machines;
-    std::vector<bool> has_started_in_fault;
+    MachineBank machines;
+    std::vector<bool> has_started_in_fault;  ///< By unit.
   };
 
   void save_checkpoint(SampleIndex index);
-  void start_machines(UnitModel& model, const BusFrame& frame, double inertial_mw) const;
+  void start_machines(std::size_t unit_index, const BusFrame& frame, double inertial_mw);
+  bool has_slipped(std::size_t unit) const;
   void advance_machines(const BusFrame& previous, const BusFrame& frame);
   BusFrame advance_through_gap(const FleetFrame& previous, const FleetFrame& frame);
   void advance_governors(double deviation_hz);
@@ -82,6 +83,7 @@ class GridPlayback {
   double nominal_hz_;
   double undervoltage_pu_;
   std::vector<UnitModel> units_;
+  MachineBank machines_;
   std::deque<PlaybackPoint> points_;
   std::deque<Checkpoint> checkpoints_;
 };

@@ -2,6 +2,7 @@
 
 #include "concentrator/estimation/fleet_trace.hpp"
 #include "model/ac/parameters.hpp"
+#include "model/ac/simd.hpp"
 
 namespace zomara {
 
@@ -19,6 +20,12 @@ std::vector<LineParameters> list_closed_lines(const Grid& grid, const wire::Grid
     }
   }
   return lines;
+}
+
+template <typename Vector>
+void balance_injections(Vector& injections, const Eigen::VectorXd& loads_mw) {
+  const auto weights = loads_mw.cwiseMax(1e-6);
+  injections -= weights * (injections.sum() / weights.sum());
 }
 
 }  // namespace
@@ -40,42 +47,64 @@ LineNetwork::LineNetwork(std::size_t bus_count, const std::vector<LineParameters
   solver_.factorize_matrix(factors_, [](double entry) { return 1 / entry; });
 }
 
-template <typename Vector>
-Vector LineNetwork::solve_injections(Vector injections, const Eigen::VectorXd& loads_mw) const {
-  const auto weights = loads_mw.cwiseMax(1e-6);
-  injections -= weights * (injections.sum() / weights.sum());
-  solver_.solve_in_place(factors_, injections);
-  return injections;
-}
-
-template <typename Vector>
-double LineNetwork::sum_losses_mw(const Vector& angles_rad,
-                                  const Eigen::VectorXd& voltages_pu) const {
+template <typename Real, typename Angles, typename Voltages>
+Real LineNetwork::sum_losses_mw(const Angles& angles_rad, const Voltages& voltages_pu) const {
   constexpr double min_squared_voltage_pu = 0.25;
-  double losses_mw = 0;
+  Real losses_mw = 0;
   for (const auto& [from, to, mw_per_rad, resistance_ratio] : branches_) {
     losses_mw += resistance_ratio * mw_per_rad *
-                 Eigen::numext::abs2(angles_rad[from] - angles_rad[to]) /
-                 std::max(voltages_pu[from] * voltages_pu[to], min_squared_voltage_pu);
+                 simd::norm(std::complex<Real>(angles_rad[from] - angles_rad[to])) /
+                 simd::max<Real>(voltages_pu[from] * voltages_pu[to], min_squared_voltage_pu);
   }
   return losses_mw;
 }
 
 Eigen::VectorXd LineNetwork::solve_angles_rad(Eigen::VectorXd injections_mw,
                                               const Eigen::VectorXd& loads_mw) const {
-  return solve_injections(std::move(injections_mw), loads_mw);
+  balance_injections(injections_mw, loads_mw);
+  solver_.solve_in_place(factors_, injections_mw);
+  return injections_mw;
 }
 
 double LineNetwork::compute_losses_mw(const Eigen::VectorXd& angles_rad,
                                       const Eigen::VectorXd& voltages_pu) const {
-  return sum_losses_mw(angles_rad, voltages_pu);
+  return sum_losses_mw<double>(angles_rad, voltages_pu);
 }
 
-LineNetwork::Flow LineNetwork::solve_flow(Eigen::VectorXcd injections_mva,
-                                          const Eigen::VectorXd& loads_mw,
-                                          const Eigen::VectorXd& voltages_pu) const {
-  const Eigen::VectorXcd angles_rad = solve_injections(std::move(injections_mva), loads_mw);
-  return {angles_rad.real(), sum_losses_mw(angles_rad, voltages_pu)};
+template <typename Real>
+void LineNetwork::solve_lanes(std::span<const FlowInput> inputs, std::vector<Flow>& flows) const {
+  const Eigen::Index bus_count = inputs.front().injections_mva.size();
+  std::vector<std::complex<Real>> values(bus_count, std::complex<Real>(0, 0));
+  std::vector<Real> voltages_pu(bus_count, 0);
+  for (std::size_t lane = 0; lane < inputs.size(); ++lane) {
+    Eigen::VectorXcd injections_mva = inputs[lane].injections_mva;
+    balance_injections(injections_mva, *inputs[lane].loads_mw);
+    for (Eigen::Index bus = 0; bus < bus_count; ++bus) {
+      simd::set_lane(values[bus], lane, injections_mva[bus]);
+      simd::set_lane(voltages_pu[bus], lane, (*inputs[lane].voltages_pu)[bus]);
+    }
+  }
+  solver_.solve_in_place(factors_, values);
+  const auto losses_mw = simd::to_array(sum_losses_mw<Real>(values, voltages_pu));
+  for (std::size_t lane = 0; lane < inputs.size(); ++lane) {
+    Flow& flow = flows.emplace_back(Flow{Eigen::VectorXd(bus_count), losses_mw[lane]});
+    for (Eigen::Index bus = 0; bus < bus_count; ++bus) {
+      flow.angles_rad[bus] = simd::get_lane(values[bus], lane).real();
+    }
+  }
+}
+
+std::vector<LineNetwork::Flow> LineNetwork::solve_flows(std::span<const FlowInput> inputs) const {
+  using Real = simd::Vector<double, flow_batch_size>;
+  std::vector<Flow> flows;
+  if (inputs.size() > 2 && simd::get_native_lane_count() >= flow_batch_size) {
+    simd::run_vectorized<Real>([&] { solve_lanes<Real>(inputs, flows); });
+  } else {
+    for (const FlowInput& input : inputs) {
+      solve_lanes<double>({&input, 1}, flows);
+    }
+  }
+  return flows;
 }
 
 Eigen::VectorXcd LineNetwork::compute_exports_mva(const Eigen::VectorXd& angles_rad,

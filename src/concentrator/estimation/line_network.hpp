@@ -34,9 +34,17 @@ class LineNetwork {
     double losses_mw = 0;  ///< Of the flows of MW and of Mvar.
   };
 
-  /// The two functions above for MW and for Mvar, in one pass over the lines.
-  Flow solve_flow(Eigen::VectorXcd injections_mva, const Eigen::VectorXd& loads_mw,
-                  const Eigen::VectorXd& voltages_pu) const;
+  struct FlowInput {
+    Eigen::VectorXcd injections_mva;
+    const Eigen::VectorXd* loads_mw = nullptr;
+    const Eigen::VectorXd* voltages_pu = nullptr;
+  };
+
+  /// This many flows take about three times as long as one.
+  static constexpr std::size_t flow_batch_size = 8;
+
+  /// The two functions above for MW and for Mvar, for each of up to `flow_batch_size` inputs.
+  std::vector<Flow> solve_flows(std::span<const FlowInput> inputs) const;
 
   /// What each bus sends into its lines, as MW + j Mvar.
   Eigen::VectorXcd compute_exports_mva(const Eigen::VectorXd& angles_rad,
@@ -47,10 +55,10 @@ class LineNetwork {
  private:
   LineNetwork(std::size_t bus_count, const std::vector<LineParameters>& lines);
 
-  template <typename Vector>
-  Vector solve_injections(Vector injections, const Eigen::VectorXd& loads_mw) const;
-  template <typename Vector>
-  double sum_losses_mw(const Vector& angles_rad, const Eigen::VectorXd& voltages_pu) const;
+  template <typename Real>
+  void solve_lanes(std::span<const FlowInput> inputs, std::vector<Flow>& flows) const;
+  template <typename Real, typename Angles, typename Voltages>
+  Real sum_losses_mw(const Angles& angles_rad, const Voltages& voltages_pu) const;
 
   std::vector<Branch> branches_;
   SparseLu solver_;

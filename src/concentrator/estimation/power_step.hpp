@@ -36,14 +36,19 @@ struct PowerStep {
   double extra_mw = 0;  ///< Of a split: what the island should shed beyond `size`, if it may.
   std::vector<std::size_t> zone;  ///< The buses of which one has it, if the flows show that.
   std::optional<std::size_t> likely_bus;  ///< The best guess, even if they do not.
+  /// If the flows show sources at several buses: each of those, with its share of the size.
+  std::vector<std::pair<std::size_t, double>> source_shares;
   std::vector<std::uint32_t> candidates;  ///< Unmetered units whose trips the flows allow.
   bool has_pickup = false;                ///< The relays' angles show that the rotors took it up.
   bool has_trip = false;                  ///< The trip of an unmetered unit explains it.
   bool has_certain_trip = false;          ///< No fault explains it as well.
   double trip_log_odds = 0;               ///< Of its trips against none.
-  bool is_explained = false;  ///< Its trips, with a source at most, account for it at every bus.
-  bool may_be_trip = false;   ///< Its zone has an unmetered unit, which may have just started.
-  bool may_return = true;     ///< A fault may have stopped inverters at its bus.
+  bool is_explained = false;   ///< Its trips, with a source at most, account for it at every bus.
+  bool may_be_trip = false;    ///< Its zone has an unmetered unit, which may have just started.
+  bool may_return = true;      ///< A fault may have stopped inverters at its bus.
+  bool may_be_return = false;  ///< Load that has dropped at a candidate's bus explains it too.
+  bool has_fault_dip = false;  ///< Its one trip would leave a higher voltage than it has.
+  bool has_other_supply = false;  ///< Unmetered generation remains, and may be at its bus.
   SourceEvidence source = SourceEvidence::unknown;
   bool is_gradual = false;  ///< It has no jump of phase, so it is part of a ramp or an oscillation.
   bool has_switched_line = false;  ///< The flows show, or may hide, that a line has switched.

@@ -13,6 +13,31 @@ constexpr double max_error_share = 0.2;
 /// A smaller remainder of a loss that has returned may be an error of the balance.
 constexpr double remainder_sigmas = 3;
 
+/// A loss of this multiple of `standalone_loss_mw`, 80 MW by default, must be relieved in 250 ms.
+constexpr double fast_relief_ratio = 2;
+
+/// That leaves this long after the jump, beside the phasor filter, the network and the breakers.
+constexpr int fast_relief_count = count_samples(100ms);
+
+/// A resistive fault beside a source changes the flows exactly as the loss of a part of that source
+/// does, and only its clearing shows it. Returns whether `held` has waited for that as long as its
+/// relief can.
+bool outlasts_likely_fault(const DeficitEstimator& estimator, const ShedSchedule& schedule,
+                           const HeldStep& held) {
+  const PowerStep& step = *held.step;
+  const SampleIndex newest = estimator.get_newest_index();
+  const bool needs_fast_relief =
+      step.source == SourceEvidence::present &&
+      held.mw > fast_relief_ratio * schedule.get_standalone_mw(estimator.get_header().load_mw());
+  if (needs_fast_relief && !step.has_other_supply) {
+    return true;
+  }
+  return step.source != SourceEvidence::absent &&
+         estimator.get_steps().back().last_index < newest &&
+         newest - step.last_index >=
+             (needs_fast_relief ? fast_relief_count : primary_clearing_count);
+}
+
 /// The sum of `step` and the later steps.
 PowerEstimate sum_since(const DeficitEstimator& estimator, const PowerStep& step) {
   const std::deque<PowerStep>& steps = estimator.get_steps();
@@ -26,13 +51,30 @@ bool is_step_sized(const HeldStep& held) {
   return held.step->size.sigma_mw < max_error_share * held.mw;
 }
 
+/// A fault that passes for a trip lowers the voltage further, which relieves more load.
+double estimate_fall_hz_per_s(const DeficitEstimator& estimator, const TrippedUnit& trip) {
+  const SampleIndex now = estimator.get_newest_index();
+  const double expected_hz_per_s =
+      trip.output.mean_mw / estimator.get_swing_model().get_inertia(now);
+  const auto step = std::ranges::find(estimator.get_steps(), trip.index, &PowerStep::first_index);
+  if (step == estimator.get_steps().end() || !step->has_fault_dip) {
+    return expected_hz_per_s;
+  }
+  return std::min(expected_hz_per_s, estimator.get_trace()
+                                         .get_means()
+                                         .find_fall_hz_per_s(step->last_index + 1, now)
+                                         .value_or(expected_hz_per_s));
+}
+
 bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip, bool is_urgent) {
   const SampleIndex now = estimator.get_newest_index();
+  const auto step = std::ranges::find(estimator.get_steps(), trip.index, &PowerStep::first_index);
+  // Load that returns lowers frequency too.
   if (now - trip.index >= ShedSchedule::lasting_loss_count &&
+      (step == estimator.get_steps().end() || !step->may_be_return) &&
       estimator.has_frequency_fallen(trip.before_index, trip.output.mean_mw)) {
     return true;
   }
-  const auto step = std::ranges::find(estimator.get_steps(), trip.index, &PowerStep::first_index);
   // A resistive fault makes frequency urgent too, and leaves the playback wrong by a unit's output.
   return is_urgent && step != estimator.get_steps().end() &&
          step->trip_log_odds >
@@ -71,9 +113,14 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
            ((step.may_be_trip && (is_sized || (is_large && (is_plain || total.is_urgent)))) ||
             (is_large && is_plain && (total.is_urgent || (is_located && total.is_low))));
   }
+  if (step.is_gradual && estimator.get_trace().is_in_trough()) {
+    return false;
+  }
   // Frequency stays low after a shed, while a fault's errors can still pass for a further loss.
+  // In a new island, the overvoltage after the shed even keeps it falling.
   if (total.is_urgent && (is_located || !step.follows_fault ||
-                          (is_sized && estimator.is_frequency_falling(held.mw)))) {
+                          (is_sized && estimator.is_frequency_falling(held.mw) &&
+                           !estimator.follows_split(newest, ShedSchedule::lasting_loss_count)))) {
     return true;
   }
   // The lines cannot carry a held loss, and machines will lose synchronism before frequency falls.
@@ -111,12 +158,7 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   if (step.kind == PowerStep::Kind::gap) {
     return exceeds_switching && has_fallen && is_sized;
   }
-  // Unless the flows show its source, it may be a resistive fault. Most of those clear early.
-  const bool is_source = step.source == SourceEvidence::present ||
-                         (step.source == SourceEvidence::unknown &&
-                          newest - step.last_index >= primary_clearing_count &&
-                          estimator.get_steps().back().last_index < newest);
-  if (step.has_pickup && is_large && is_source &&
+  if (step.has_pickup && is_large && outlasts_likely_fault(estimator, schedule, held) &&
       (is_located || (age >= schedule.confirmation_count && !step.may_return))) {
     return true;
   }

@@ -23,6 +23,9 @@ struct HeldTotal {
 /// Whether no error of the playback can be as large as `held`.
 bool is_step_sized(const HeldStep& held);
 
+/// How fast frequency falls because of `trip`, which the flows leave in doubt.
+double estimate_fall_hz_per_s(const DeficitEstimator& estimator, const TrippedUnit& trip);
+
 /// Whether frequency shows `trip`, which the flows leave in doubt. `is_urgent` is as in
 /// `HeldTotal`.
 bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip, bool is_urgent);

@@ -37,6 +37,10 @@ constexpr double max_newest_sigmas = 2;
 /// zone contradicts it.
 constexpr double min_zone_log_odds = -0.5;
 
+/// With no fault before it, a trip needs these odds from its zone. Of the faults that imitate its
+/// size, about 1 in 150 gets so far, and nine large trips in ten do within four samples.
+constexpr double plain_trip_log_odds = 4;
+
 /// After a fault, a running machine needs this long to swing.
 constexpr int min_fault_age = count_samples(120ms);
 
@@ -114,22 +118,30 @@ bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const
                                                                     0, primary_clearing_count))
                   : 0;
   const bool is_passive =
-      best.is_explained && zone_log_odds > certain_trip_log_odds + late_log_odds;
+      best.is_explained &&
+      zone_log_odds >
+          (step.follows_fault ? certain_trip_log_odds : plain_trip_log_odds + late_log_odds);
   if (step.follows_fault) {
     // Upset models leave flows unexplained at other stations, which clear evidence here outweighs.
     const bool is_clear = !best.has_remainder && zone_log_odds > 2 * certain_trip_log_odds;
-    return (is_passive || is_clear) && trip.age >= min_fault_age &&
+    // Inverters that have stopped here may return, which a running machine's model does not expect.
+    const bool excludes_inverters =
+        !step.may_return || step.supply_mw <= best.output_mw ||
+        zone_log_odds >
+            certain_trip_log_odds + late_log_odds_per_sample * static_cast<double>(trip.age);
+    return (is_passive || is_clear) && excludes_inverters && trip.age >= min_fault_age &&
            best.log_odds - running.log_odds > certain_fault_log_odds;
   }
   // A silent station, or one with other machines, shows little of this one. A fault at a silent
   // station would be a second failure.
   const bool has_size =
-      !is_critical && best.is_explained &&
+      !is_critical && !step.has_fault_dip && best.is_explained &&
       best.size_log_odds - running.size_log_odds > certain_trip_log_odds &&
-      zone_log_odds > min_zone_log_odds &&
+      (zone_log_odds > min_zone_log_odds || step.supply_mw > best.output_mw) &&
       trip.age >= (trip.is_station_silent ? schedule.jump_count : primary_clearing_count);
   const bool has_lasted = has_size || trip.age > ShedSchedule::max_fault_count;
-  return step.has_pickup && (is_passive || (has_lasted && !trip.may_have_cleared));
+  return step.has_pickup && ((is_passive && !step.has_fault_dip) ||
+                             (has_lasted && !trip.may_have_cleared && !step.may_be_return));
 }
 
 }  // namespace zomara

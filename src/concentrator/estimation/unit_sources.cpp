@@ -46,10 +46,17 @@ float compute_swing_mw(const UnitValues& earlier, const UnitValues& values) {
 
 }  // namespace
 
+bool UnitSources::is_rejected(std::size_t unit, SampleIndex index) const {
+  return index >= units_[unit].first_rejected_index && index <= units_[unit].last_rejected_index;
+}
+
 bool UnitSources::is_metered(const BalanceSample& sample, std::size_t unit) const {
-  const Record& record = units_[unit];
   return !std::isnan(sample.units[unit].meter.mw + sample.units[unit].meter.mvar) &&
-         (sample.index < record.first_rejected_index || sample.index > record.last_rejected_index);
+         !is_rejected(unit, sample.index);
+}
+
+std::optional<bool> UnitSources::get_status(const BalanceSample& sample, std::size_t unit) const {
+  return is_rejected(unit, sample.index) ? std::nullopt : sample.units[unit].meter.is_online;
 }
 
 bool UnitSources::has_models(const BalanceSample& sample) const {
@@ -77,6 +84,22 @@ void UnitSources::set_trip(std::size_t unit, std::optional<SampleIndex> index) {
   units_[unit].trip_index = index.value_or(never);
   units_[unit].output_error = {};
   ++revision_;
+  ++trip_revision_;
+}
+
+UnitSources::Assumptions UnitSources::get_assumptions() const {
+  Assumptions assumptions{revision_ - trip_revision_};
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    const Record& record = units_[unit];
+    const Assumptions::Entry entry{unit,
+                                   {record.start_index, record.trip_index,
+                                    record.first_rejected_index, record.last_rejected_index},
+                                   record.output_error.mean_mw};
+    if (entry != Assumptions::Entry{unit, {0, never, never, never}}) {
+      assumptions.entries.push_back(entry);
+    }
+  }
+  return assumptions;
 }
 
 double UnitSources::sum_output_sigmas_mw(SampleIndex trip_index) const {

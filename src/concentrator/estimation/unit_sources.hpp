@@ -59,12 +59,37 @@ class UnitSources {
   }
   SampleIndex get_trip_index(std::size_t unit) const { return units_[unit].trip_index; }
   bool is_metered(const BalanceSample& sample, std::size_t unit) const;
+
+  /// Whether its meter, unless rejected, shows the unit online. That needs no voltage, as MW do.
+  std::optional<bool> get_status(const BalanceSample& sample, std::size_t unit) const;
+
+  bool may_infer_trip(const BalanceSample& sample, std::size_t unit) const {
+    return !is_metered(sample, unit) && get_status(sample, unit) != true;
+  }
   /// Whether a unit that is online has no believable meter.
   bool has_models(const BalanceSample& sample) const;
   UnitOutput get_output(const BalanceSample& sample, std::size_t unit) const;
 
   /// It changes with every finding about earlier samples.
   std::uint64_t get_revision() const { return revision_; }
+
+  /// What `get_output` and `is_online` use, beside the history.
+  struct Assumptions {
+    struct Entry {
+      std::size_t unit = 0;
+      std::array<SampleIndex, 4> indexes{};
+      double error_mw = 0;
+
+      bool operator==(const Entry&) const = default;
+    };
+
+    std::uint64_t history_revision = 0;  ///< As `get_revision`, but no trip changes it.
+    std::vector<Entry> entries;          ///< Omits each unit that has simply always run.
+
+    bool operator==(const Assumptions&) const = default;
+  };
+
+  Assumptions get_assumptions() const;
 
  private:
   static constexpr SampleIndex never = std::numeric_limits<SampleIndex>::max();
@@ -83,10 +108,12 @@ class UnitSources {
   };
 
   void follow_command(BalanceSample& sample, const Unit& data, std::size_t unit, bool is_upset);
+  bool is_rejected(std::size_t unit, SampleIndex index) const;
   void check_meter(BalanceHistory& history, const Grid& grid, std::size_t unit);
 
   std::vector<Record> units_;
   std::uint64_t revision_ = 0;
+  std::uint64_t trip_revision_ = 0;  ///< The part of `revision_` that is from `set_trip`.
 };
 
 }  // namespace zomara

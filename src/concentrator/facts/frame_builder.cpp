@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "common/core/prefetch.hpp"
 #include "concentrator/facts/breaker_mask.hpp"
 
 namespace zomara {
@@ -16,24 +17,22 @@ constexpr int max_missed_count = 3;
 /// From the first report of a command until a sample typically shows the opening.
 constexpr int travel_count = count_samples(60ms);
 
-/// The measured latency falls by this much with each frame, unless a reading confirms it.
-constexpr Duration latency_decay = 200us;
-constexpr int latency_decay_count = count_samples(1s);
-
-/// A frame waits at most this much longer than the mean reading takes, so that one slow link does
-/// not delay every round.
-constexpr Duration max_extra_latency = 60ms;
+/// The fault budget and lost datagrams stop at most one source in this many. If more are absent,
+/// their host or this one has stalled, and their readings may follow in a burst.
+constexpr std::size_t sources_per_stopped_one = 8;
 
 /// What a relay that is heard again reveals is no change of the grid. Frames take it in with this
 /// time constant, which the balance follows as its usual drift.
 constexpr int offset_fade_count = count_samples(60s);
 
-int count_reporters(const std::array<wire::SubstationReading, 2>& parts) {
-  return std::popcount(parts[0].reporters() | parts[1].reporters());
+}  // namespace
+
+int FrameBuilder::Parts::count_reporters() const {
+  return std::popcount(front().reporters | back().reporters);
 }
 
 /// The sums from which one bus's values follow.
-struct BusSums {
+struct FrameBuilder::BusSums {
   double weight = 0;
   double deviation_hz = 0;
   double voltage_pu = 0;
@@ -41,27 +40,24 @@ struct BusSums {
   double tabled_mw = 0;  ///< Of the feeders in `sampled_mw`.
 
   /// A median of too few reporters counts only if there is no other.
-  void add_medians(const wire::SubstationReading& reading) {
+  void add_medians(const Part& part) {
     constexpr double doubtful_weight = 1e-4;
-    const int count = std::popcount(reading.reporters());
-    if (count > 0 && !std::isnan(reading.deviation_hz() + reading.voltage_pu())) {
-      const double reading_weight = count * (count < robust_reporter_count ? doubtful_weight : 1);
-      weight += reading_weight;
-      deviation_hz += reading_weight * reading.deviation_hz();
-      voltage_pu += reading_weight * reading.voltage_pu();
+    const int count = std::popcount(part.reporters);
+    if (count > 0 && !std::isnan(part.deviation_hz + part.voltage_pu)) {
+      const double part_weight = count * (count < robust_reporter_count ? doubtful_weight : 1);
+      weight += part_weight;
+      deviation_hz += part_weight * part.deviation_hz;
+      voltage_pu += part_weight * part.voltage_pu;
     }
   }
 
-  void add_loads(const wire::SubstationReading& reading, const std::vector<FeederId>& feeders,
-                 const ShedLedger& ledger) {
-    int value_index = 0;
-    for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
-      if (!has_breaker(reading.reporters(), breaker)) {
-        continue;
-      }
-      const float load_mw = reading.loads_mw(value_index++);
+  void add_loads(const Part& part, std::span<const float> loads_mw,
+                 std::span<const FeederId> feeders, const ShedLedger& ledger) {
+    std::size_t value_index = 0;
+    for (const std::size_t breaker : BreakerRange(part.reporters, feeders.size())) {
+      const float load_mw = loads_mw[value_index++];
       const float feeder_mw = ledger.get_load_mw(feeders[breaker]);
-      if (!has_breaker(reading.open_breakers(), breaker) && load_mw > 0 && feeder_mw > 0) {
+      if (!has_breaker(part.open_breakers, breaker) && load_mw > 0 && feeder_mw > 0) {
         sampled_mw += load_mw;
         tabled_mw += feeder_mw;
       }
@@ -69,13 +65,18 @@ struct BusSums {
   }
 };
 
-}  // namespace
-
 FrameBuilder::FrameBuilder(const Grid& grid)
     : grid_(&grid),
+      layout_(grid),
       slots_(count_samples(overload_report_delay_limit) + 2),
       substations_(grid.substations.size()),
-      voltages_pu_(grid.buses.size(), NAN) {}
+      voltages_pu_(grid.buses.size(), NAN),
+      reading_delays_(grid.substations.size()),
+      meter_delays_(grid.units.size()) {}
+
+std::size_t FrameBuilder::get_load_offset(std::size_t substation, std::size_t part) const {
+  return 2 * layout_.get_offset(substation) + part * layout_.get_feeders(substation).size();
+}
 
 FrameBuilder::Slot* FrameBuilder::find_slot(GridTime now, SampleIndex index) {
   if (index < 0 || index <= to_sample_index(now) + 1 - std::ssize(slots_)) {
@@ -84,21 +85,23 @@ FrameBuilder::Slot* FrameBuilder::find_slot(GridTime now, SampleIndex index) {
   Slot& slot = slots_[index % std::ssize(slots_)];
   if (index > slot.index) {
     slot.index = index;
-    slot.substations.resize(grid_->substations.size());
-    for (Parts& parts : slot.substations) {
-      parts[0].set_reporters(0);
-      parts[1].set_reporters(0);
-    }
+    slot.substations.assign(grid_->substations.size(), {});
+    slot.loads_mw.resize(2 * layout_.get_breaker_count());
     slot.meters.assign(grid_->units.size(), {});
     slot.substation_count = slot.robust_count = slot.meter_count = 0;
+    slot.late_reading_count = slot.late_meter_count = 0;
   }
   return index == slot.index ? &slot : nullptr;
 }
 
-void FrameBuilder::record_delay(Duration delay, std::size_t source_count, double& mean_delay_s) {
-  mean_delay_s += (to_seconds(delay) - mean_delay_s) / static_cast<double>(source_count);
-  latency_ = std::max(latency_, std::min({delay, 2 * from_seconds(mean_delay_s) + max_extra_latency,
-                                          overload_report_delay_limit - 3 * sample_period}));
+void FrameBuilder::prefetch_reading(const wire::SubstationReading& reading) const {
+  const Slot& slot = slots_[static_cast<std::uint64_t>(reading.sample_index()) % slots_.size()];
+  if (const std::size_t substation = reading.substation(); substation < slot.substations.size()) {
+    prefetch_line(&slot.substations[substation]);
+    prefetch_bytes(std::as_bytes(
+        std::span(slot.loads_mw)
+            .subspan(get_load_offset(substation, 0), 2 * layout_.get_feeders(substation).size())));
+  }
 }
 
 void FrameBuilder::add_reading(GridTime now, std::size_t part,
@@ -108,16 +111,22 @@ void FrameBuilder::add_reading(GridTime now, std::size_t part,
     return;
   }
   Parts& parts = slot->substations[reading.substation()];
-  const int previous_count = count_reporters(parts);
-  if (std::popcount(reading.reporters()) > std::popcount(parts[part].reporters())) {
-    parts[part] = reading;
+  const int previous_count = parts.count_reporters();
+  if (std::popcount(reading.reporters()) > std::popcount(parts[part].reporters)) {
+    parts[part] = {reading.reporters(), reading.open_breakers(), reading.commanded_breakers(),
+                   reading.deviation_hz(), reading.voltage_pu()};
+    std::copy_n(reading.loads_mw().data(),
+                std::min<std::size_t>(reading.loads_mw_size(),
+                                      layout_.get_feeders(reading.substation()).size()),
+                slot->loads_mw.data() + get_load_offset(reading.substation(), part));
   }
-  if (previous_count < robust_reporter_count && count_reporters(parts) >= robust_reporter_count) {
+  if (previous_count < robust_reporter_count && parts.count_reporters() >= robust_reporter_count) {
     ++slot->robust_count;
   }
   if (previous_count == 0) {
     ++slot->substation_count;
-    record_delay(now - to_sample_time(slot->index), substations_.size(), mean_reading_delay_s_);
+    reading_delays_.add_delay(reading.substation(), now - to_sample_time(slot->index),
+                              slot->late_reading_count);
   }
 }
 
@@ -132,7 +141,8 @@ bool FrameBuilder::add_meter_reading(GridTime now, UnitId unit, const wire::Mete
     if (age == 0 && !sample.is_online) {
       is_new = true;
       ++slot->meter_count;
-      record_delay(now - to_sample_time(slot->index), slot->meters.size(), mean_meter_delay_s_);
+      meter_delays_.add_delay(to_index(unit), now - to_sample_time(slot->index),
+                              slot->late_meter_count);
       sample.is_online = reading.is_online();
       sample.offset_mw = reading.offset_mw();
       sample.energy_mwh = reading.has_energy_mwh() ? reading.energy_mwh() : NAN;
@@ -145,13 +155,28 @@ bool FrameBuilder::add_meter_reading(GridTime now, UnitId unit, const wire::Mete
 }
 
 /// A relay alternates between its concentrators, so the newest overdue sample of the same parity
-/// shows what to expect.
+/// shows what to expect. Sources that have stopped since then delay only the first frame that lacks
+/// them.
 bool FrameBuilder::is_complete(const Slot& slot) const {
   const SampleIndex age =
-      std::min<SampleIndex>(2 * (count_samples(latency_) / 2 + 1), std::ssize(slots_) - 2);
-  const Slot& earlier = slots_[(slot.index + std::ssize(slots_) - age) % std::ssize(slots_)];
-  return earlier.index == slot.index - age && slot.substation_count >= earlier.substation_count &&
-         slot.robust_count >= earlier.robust_count && slot.meter_count >= earlier.meter_count;
+      std::min<SampleIndex>(2 * (count_samples(get_latency()) / 2 + 1), std::ssize(slots_) - 2);
+  const auto find_earlier = [&](SampleIndex count) {
+    const Slot& earlier = slots_[(slot.index + std::ssize(slots_) - count) % std::ssize(slots_)];
+    return earlier.index == slot.index - count ? &earlier : nullptr;
+  };
+  const Slot* earlier = find_earlier(age);
+  const Slot* previous = find_earlier(1);
+  const Slot* before_earlier = find_earlier(age + 1);
+  const auto has_all = [&](std::size_t Slot::*count) {
+    const std::size_t stopped_count =
+        previous != nullptr && before_earlier != nullptr
+            ? before_earlier->*count - std::min(previous->*count, before_earlier->*count)
+            : 0;
+    return slot.*count + std::min(stopped_count, earlier->*count / sources_per_stopped_one) >=
+           earlier->*count;
+  };
+  return earlier != nullptr && has_all(&Slot::substation_count) && has_all(&Slot::robust_count) &&
+         has_all(&Slot::meter_count);
 }
 
 GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) {
@@ -165,14 +190,17 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
     SubstationState& state = substations_[index];
     const SubstationState previous = state;
     std::uint64_t commanded_breakers = 0;
-    for (const wire::SubstationReading& reading : slot.substations[index]) {
-      if (reading.reporters() != 0) {
-        state.open_breakers = reading.open_breakers();
+    const std::span<const FeederId> feeders = layout_.get_feeders(index);
+    for (const std::size_t part : {0, 1}) {
+      if (const Part& reading = slot.substations[index][part]; reading.reporters != 0) {
+        state.open_breakers = reading.open_breakers;
         state.index = slot.index;
-        commanded_breakers |= reading.commanded_breakers();
+        commanded_breakers |= reading.commanded_breakers;
         frame.is_heard[to_index(substation.bus)] = true;
         sums[to_index(substation.bus)].add_medians(reading);
-        sums[to_index(substation.bus)].add_loads(reading, substation.feeders, ledger);
+        sums[to_index(substation.bus)].add_loads(
+            reading, std::span(slot.loads_mw).subspan(get_load_offset(index, part)), feeders,
+            ledger);
       }
     }
     if (state.index == slot.index) {
@@ -187,10 +215,11 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
     const bool was_unheard = taken_index_ != 0 && state.index == slot.index &&
                              taken_index_ - previous.index > max_missed_count;
     Reread reread{previous.index, slot.index};
-    for (std::size_t breaker = 0; breaker < substation.feeders.size(); ++breaker) {
-      const float load_mw = ledger.get_load_mw(substation.feeders[breaker]);
+    float tabled_mw = frame.tabled_mw[to_index(substation.bus)];
+    for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
+      const float load_mw = ledger.get_load_mw(feeders[breaker]);
       const bool is_open = has_breaker(state.open_breakers, breaker);
-      frame.tabled_mw[to_index(substation.bus)] += is_open ? 0 : load_mw;
+      tabled_mw += is_open ? 0 : load_mw;
       if (was_unheard && is_open != has_breaker(previous.open_breakers, breaker)) {
         reread.mw += is_open ? load_mw : -load_mw;
       }
@@ -202,8 +231,11 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
       state.offset_mw -= state.offset_mw / offset_fade_count;
     }
     state.correction_mw = ledger.get_correction_mw(to_id<SubstationId>(index));
-    state.offset_mw += reread.mw + state.correction_mw - previous.correction_mw;
-    frame.tabled_mw[to_index(substation.bus)] += static_cast<float>(state.offset_mw);
+    // The first frame continues no other.
+    if (taken_index_ != 0) {
+      state.offset_mw += reread.mw + state.correction_mw - previous.correction_mw;
+    }
+    frame.tabled_mw[to_index(substation.bus)] = tabled_mw + static_cast<float>(state.offset_mw);
   }
   for (const BusSums& bus : sums) {
     frame.buses.deviations_hz.push_back(bus.weight > 0 ? bus.deviation_hz / bus.weight : NAN);
@@ -215,19 +247,21 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
 }
 
 std::optional<GridFrame> FrameBuilder::take_frame(GridTime now, const ShedLedger& ledger) {
+  const Duration wait = std::max(reading_delays_.get_wait(), meter_delays_.get_wait());
   for (SampleIndex index =
            std::max(taken_index_ + 1, to_sample_index(now) - std::ssize(slots_) + 2);
        ; ++index) {
     const Slot& slot = slots_[index % std::ssize(slots_)];
     const bool has_readings = slot.index == index && slot.substation_count > 0;
-    const bool is_overdue = now > to_sample_time(index) + latency_ + sample_period / 2;
+    const bool is_overdue = now > to_sample_time(index) + wait + sample_period / 2;
     if (!is_overdue && !(has_readings && is_complete(slot))) {
       return std::nullopt;
     }
     if (has_readings) {
       GridFrame frame = build_frame(slot, ledger);
       taken_index_ = index;
-      latency_ = std::max(latency_ - latency_decay - latency_ / latency_decay_count, Duration());
+      reading_delays_.decay_delays();
+      meter_delays_.decay_delays();
       return frame;
     }
   }

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "common/protocol/telemetry.pb.h"
+#include "concentrator/facts/breaker_layout.hpp"
 #include "concentrator/facts/bus_frame.hpp"
+#include "concentrator/facts/delay_tracker.hpp"
 #include "concentrator/facts/shed_ledger.hpp"
 
 namespace zomara {
@@ -48,6 +50,9 @@ class FrameBuilder {
   /// `part` is the sender's index among the two concentrators of the substation.
   void add_reading(GridTime now, std::size_t part, const wire::SubstationReading& reading);
 
+  /// Starts loading what `add_reading` reads for `reading`, which may be invalid.
+  void prefetch_reading(const wire::SubstationReading& reading) const;
+
   /// Returns false if the newest sample of `reading` was known already.
   bool add_meter_reading(GridTime now, UnitId unit, const wire::MeterReading& reading);
 
@@ -58,18 +63,36 @@ class FrameBuilder {
   float get_voltage_pu(BusId bus) const { return voltages_pu_[to_index(bus)]; }
 
   /// From a sample until the slowest substation has recently been heard.
-  Duration get_latency() const { return latency_; }
+  Duration get_latency() const {
+    return std::max(reading_delays_.get_latency(), meter_delays_.get_latency());
+  }
 
  private:
-  using Parts = std::array<wire::SubstationReading, 2>;
+  /// What a frame uses of one `wire::SubstationReading`, other than its loads.
+  struct Part {
+    std::uint64_t reporters = 0;
+    std::uint64_t open_breakers = 0;
+    std::uint64_t commanded_breakers = 0;
+    float deviation_hz = 0;
+    float voltage_pu = 0;
+  };
+
+  struct alignas(64) Parts : std::array<Part, 2> {
+    int count_reporters() const;
+  };
+
+  struct BusSums;
 
   struct Slot {
     SampleIndex index = -1;
     std::vector<Parts> substations;
+    std::vector<float> loads_mw;  ///< Of each part, from `get_load_offset` on.
     std::vector<MeterSample> meters;
     std::size_t substation_count = 0;  ///< Of those that have a reading.
     std::size_t robust_count = 0;      ///< Of those that have enough to outvote a bad sensor.
     std::size_t meter_count = 0;
+    std::size_t late_reading_count = 0;
+    std::size_t late_meter_count = 0;
   };
 
   struct SubstationState {
@@ -81,19 +104,19 @@ class FrameBuilder {
     double correction_mw = 0;  ///< The ledger's, at the newest frame.
   };
 
+  std::size_t get_load_offset(std::size_t substation, std::size_t part) const;
   Slot* find_slot(GridTime now, SampleIndex index);
-  void record_delay(Duration delay, std::size_t source_count, double& mean_delay_s);
   bool is_complete(const Slot& slot) const;
   GridFrame build_frame(const Slot& slot, const ShedLedger& ledger);
 
   const Grid* grid_;
+  BreakerLayout layout_;
   std::vector<Slot> slots_;  ///< By sample index, modulo their number.
   std::vector<SubstationState> substations_;
   std::vector<float> voltages_pu_;
   SampleIndex taken_index_ = 0;
-  Duration latency_{};
-  double mean_reading_delay_s_ = 0;
-  double mean_meter_delay_s_ = 0;
+  DelayTracker reading_delays_;
+  DelayTracker meter_delays_;
 };
 
 }  // namespace zomara

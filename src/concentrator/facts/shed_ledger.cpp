@@ -1,7 +1,9 @@
 #include "concentrator/facts/shed_ledger.hpp"
 
 #include <numeric>
+#include <utility>
 
+#include "common/core/prefetch.hpp"
 #include "common/protocol/table_orders.hpp"
 #include "common/protocol/uplink_schedule.hpp"
 #include "concentrator/facts/breaker_mask.hpp"
@@ -39,7 +41,7 @@ constexpr int reclosed_retention_count = count_samples(60s);
 }  // namespace
 
 ShedLedger::ShedLedger(const Grid& grid, const SystemOptions& options)
-    : grid_(&grid),
+    : layout_(grid),
       opening_time_(from_seconds(options.max_breaker_time_s)),
       report_timeout_(get_report_timeout(grid, options)),
       connection_time_(from_seconds(options.network_delay_s) + 2 * ShedSchedule::summary_period),
@@ -48,13 +50,19 @@ ShedLedger::ShedLedger(const Grid& grid, const SystemOptions& options)
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     feeders_[index].substation = grid.feeders[index].substation;
     feeders_[index].bus = grid.feeders[index].bus;
-    feeders_[index].load_mw = grid.feeders[index].is_retired ? 0 : grid.feeders[index].peak_mw;
+    feeders_[index].load_mw = feeders_[index].peak_mw =
+        grid.feeders[index].is_retired ? 0 : grid.feeders[index].peak_mw;
   }
 }
 
 void ShedLedger::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) {
   const wire::TableHeader& header = slice->header();
   tabled_feeder_count_ = std::min<std::size_t>(header.feeder_count(), feeders_.size());
+  // The first round of an incident must not wait for every row to be read.
+  const std::uint64_t order_id =
+      header.orders().empty()
+          ? 0
+          : get_active_order(header, to_grid_time(header.planned_ns())).order_id();
   for (const wire::TableRow& row : slice->rows()) {
     if (row.feeder() >= feeders_.size() || row.positions_size() != header.orders_size() ||
         !std::isfinite(row.load_mw())) {
@@ -65,13 +73,17 @@ void ShedLedger::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) 
     if (!record.slice || header.planned_ns() > record.slice->header().planned_ns()) {
       record.slice = slice;
       record.row = &row;
-      record.order_rank = read_rank(record, record.order_rank.order_id);
+      record.order_rank = read_rank(record, order_id);
       record.disarmed_time =
           row.state() == wire::FEEDER_DISARMED ? to_grid_time(header.planned_ns()) : distant_past;
       const bool is_outdated =
           to_grid_time(header.planned_ns()) < record.correction_time + late_relay_timeout / 2;
       if (!record.opening_index && row.load_mw() != 0 && !is_outdated) {
+        record_first_load(record, row.load_mw());
         record.load_mw = row.load_mw();
+      } else if (!record.opening_index && !record.has_load && first_load_mw_ > 0 &&
+                 loaded_peak_mw_ > 0) {
+        correct_load(record, static_cast<float>(first_load_mw_ / loaded_peak_mw_) * record.peak_mw);
       }
       record.measured_mw = row.state() == wire::FEEDER_ARMED ? record.load_mw : record.measured_mw;
     }
@@ -112,21 +124,40 @@ void ShedLedger::record_closing(FeederId feeder) {
   record.round_expiry = record.command_time = distant_past;
 }
 
+/// A better value of a closed feeder's load is no change of the grid.
+void ShedLedger::correct_load(FeederRecord& record, float load_mw) {
+  substations_[to_index(record.substation)].correction_mw += record.load_mw - load_mw;
+  record.load_mw = load_mw;
+}
+
+/// Does nothing for a feeder that has a load. Until then a feeder has the others' share of its
+/// peak.
+void ShedLedger::record_first_load(FeederRecord& record, float load_mw) {
+  if (!std::exchange(record.has_load, true)) {
+    correct_load(record, load_mw);
+    first_load_mw_ += load_mw;
+    loaded_peak_mw_ += record.peak_mw;
+  }
+}
+
 /// A relay that is heard again corrects the estimate of its load, before any table does.
 void ShedLedger::record_loads(GridTime now, const wire::SubstationReading& reading) {
-  const std::vector<FeederId>& feeders = grid_->substations[reading.substation()].feeders;
+  const std::span<const FeederId> feeders = layout_.get_feeders(reading.substation());
   // Load follows voltage with an exponent of up to 2, so this keeps the error of its correction
   // under the change that counts.
   const bool is_normal = std::abs(reading.voltage_pu() - 1) < max_unheard_error_share / 2;
   int value_index = 0;
-  for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
-    if (!has_breaker(reading.reporters(), breaker) || value_index == reading.loads_mw_size()) {
-      continue;
+  for (const std::size_t breaker : BreakerRange(reading.reporters(), feeders.size())) {
+    if (value_index == reading.loads_mw_size()) {
+      break;
     }
     const float load_mw = reading.loads_mw(value_index++) / reading.voltage_pu();
     FeederRecord& record = feeders_[to_index(feeders[breaker])];
     if (record.opening_index || has_breaker(reading.open_breakers(), breaker)) {
       continue;
+    }
+    if (!record.has_load && is_normal && std::isfinite(load_mw) && load_mw != 0) {
+      record_first_load(record, load_mw);
     }
     const bool was_unheard =
         record.loaded_time > distant_past && now - record.loaded_time > late_relay_timeout;
@@ -136,9 +167,18 @@ void ShedLedger::record_loads(GridTime now, const wire::SubstationReading& readi
     record.loaded_time = now;
     if (was_unheard && std::isfinite(load_mw) &&
         std::abs(load_mw - record.load_mw) > max_unheard_error_share * std::abs(record.load_mw)) {
-      substations_[reading.substation()].correction_mw += record.load_mw - load_mw;
-      record.load_mw = record.measured_mw = load_mw;
+      correct_load(record, load_mw);
+      record.measured_mw = load_mw;
       record.correction_time = now;
+    }
+  }
+}
+
+void ShedLedger::prefetch_substation(std::size_t substation) const {
+  if (substation < substations_.size()) {
+    prefetch_object(substations_[substation]);
+    for (const FeederId feeder : layout_.get_feeders(substation)) {
+      prefetch_line(&feeders_[to_index(feeder)]);
     }
   }
 }
@@ -157,7 +197,7 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
   const std::uint64_t followers = summary_start_ && time > *summary_start_ + connection_time_
                                       ? reading.connected_breakers()
                                       : reading.operable_breakers();
-  const std::vector<FeederId>& feeders = grid_->substations[reading.substation()].feeders;
+  const std::span<const FeederId> feeders = layout_.get_feeders(reading.substation());
   for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
     FeederRecord& record = feeders_[to_index(feeders[breaker])];
     const auto update_time = [breaker](GridTime& field, std::uint64_t mask, GridTime value) {
@@ -165,11 +205,14 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
     };
     update_time(record.report_time, reading.reporters(), now);
     update_time(record.operable_time, followers, now);
-    if (time - record.command_time > 2 * opening_time_) {
-      update_time(record.command_arrival, reading.commanded_breakers(), now);
+    // Only these cases read beyond the first cache line of `record`.
+    if (has_breaker(reading.commanded_breakers() | reading.switched_breakers(), breaker)) {
+      if (time - record.command_time > 2 * opening_time_) {
+        update_time(record.command_arrival, reading.commanded_breakers(), now);
+      }
+      update_time(record.command_time, reading.commanded_breakers(), time);
+      update_time(record.switch_time, reading.switched_breakers(), time);
     }
-    update_time(record.command_time, reading.commanded_breakers(), time);
-    update_time(record.switch_time, reading.switched_breakers(), time);
     if (const bool is_open = has_breaker(reading.open_breakers(), breaker);
         time > previous_time && is_open != record.opening_index.has_value()) {
       is_open ? record_opening(record, to_sample_index(previous_time), reading.sample_index())
@@ -194,9 +237,15 @@ void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary,
       continue;
     }
     record.passed_index = record.passed_index.value_or(to_sample_index(now));
-    const FeederState state =
-        classify_closed_feeder(now, record, substations_[to_index(record.substation)]);
-    if (state != FeederState::stuck && !std::ranges::binary_search(excluded, index)) {
+    if (std::ranges::binary_search(excluded, index)) {
+      continue;
+    }
+    const SubstationRecord& substation = substations_[to_index(record.substation)];
+    if (may_retry(now, record, to_grid_time(round.onset_ns()))) {
+      record.command_time = distant_past;
+    }
+    if (const FeederState state = classify_closed_feeder(now, record, substation);
+        state != FeederState::stuck) {
       const GridTime expiry = to_grid_time(round.expiry_ns());
       const bool is_in_round = state == FeederState::opening || state == FeederState::pending;
       record.was_late = state != FeederState::available && state != FeederState::opening;
@@ -267,6 +316,13 @@ FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord&
              : FeederState::silent;
 }
 
+/// Whether a breaker has ignored a command before `onset`, and a relay would command it again.
+bool ShedLedger::may_retry(GridTime now, const FeederRecord& record, GridTime onset) const {
+  return record.command_time < onset && now - record.operable_time <= report_timeout_ &&
+         classify_closed_feeder(now, record, substations_[to_index(record.substation)]) ==
+             FeederState::stuck;
+}
+
 /// Nearly every breaker obeys, so one whose substation falls silent after a command counts as open.
 std::optional<SampleIndex> ShedLedger::find_opening_index(GridTime now, FeederId feeder) const {
   const FeederRecord& record = feeders_[to_index(feeder)];
@@ -277,7 +333,8 @@ std::optional<SampleIndex> ShedLedger::find_opening_index(GridTime now, FeederId
   return record.opening_index || !is_presumed ? record.opening_index : to_sample_index(deadline);
 }
 
-LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank) const {
+LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank,
+                                        SampleIndex first_index) const {
   const FeederRecord& record = feeders_[to_index(feeder)];
   const SubstationRecord& substation = substations_[to_index(record.substation)];
   LedgerEntry entry{.feeder = feeder,
@@ -308,8 +365,16 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
     entry.has_acted_alone = record.opening_index && record.has_opened_alone;
     return entry;
   }
-  entry.state = classify_closed_feeder(now, record, substation);
+  // A breaker that was replaced in an earlier incident keeps its rank in this one.
+  entry.state = may_retry(now, record, to_sample_time(first_index))
+                    ? FeederState::available
+                    : classify_closed_feeder(now, record, substation);
   entry.is_unread = now - substation.arrival_time > report_timeout_;
+  // One lost datagram must not add a round to one that is under way.
+  entry.is_missing =
+      now - record.command_time >= missed_round_time &&
+      substation.read_time <
+          frame_time_ - (entry.state == FeederState::opening ? sample_period : Duration());
   entry.is_moving = entry.state == FeederState::opening || entry.state == FeederState::pending;
   entry.has_acted_alone = entry.is_recent_opening;
   entry.was_in_round =
@@ -351,7 +416,8 @@ std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t or
   std::partial_sum(ends.begin(), ends.end(), ends.begin());
   entries.resize(ends.back());
   for (const auto& [feeder, rank] : ranks) {
-    entries[ends[rank]++] = describe_feeder(now, feeder, rank);
+    // An assignment would read back the narrow stores of each field, which stalls the processor.
+    new (&entries[ends[rank]++]) LedgerEntry(describe_feeder(now, feeder, rank, first_index));
   }
   return entries;
 }

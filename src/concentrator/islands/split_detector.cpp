@@ -23,6 +23,11 @@ constexpr double error_sigmas = 3;
 constexpr float max_dead_pu = 0.1F;
 constexpr int min_dead_count = count_samples(200ms);
 
+/// A tenth of the relays can span one more bus than a tenth of the buses.
+bool exceeds_fault_budget(int count, std::size_t bus_count) {
+  return 10 * (count - 1) > static_cast<int>(bus_count);
+}
+
 /// Whether a side exchanges almost nothing, although its imbalance shows that it did.
 bool has_exchange_ended(PowerEstimate exported, PowerEstimate imbalance) {
   return std::abs(exported.mean_mw) + error_sigmas * exported.sigma_mw <
@@ -67,6 +72,36 @@ double SplitDetector::compute_slip_mw(const Line& line, const BalanceSample& sam
          sample.voltages_pu[static_cast<Eigen::Index>(to)];
 }
 
+/// The estimator excludes an island that has not been found as it does a failed sensor. But that
+/// has adjacent buses, or is found within a fault's duration.
+void SplitDetector::remove_failed_sensors(const DeficitEstimator& estimator,
+                                          std::vector<float>& deviations_hz) {
+  const FleetTrace& trace = estimator.get_trace();
+  excluded_counts_.resize(deviations_hz.size());
+  bool has_failed_sensor = false;
+  for (std::size_t bus = 0; bus < deviations_hz.size(); ++bus) {
+    int& count = excluded_counts_[bus];
+    count = trace.is_excluded(bus) ? std::min(count + 1, ShedSchedule::max_fault_count) : 0;
+    has_failed_sensor |= count == ShedSchedule::max_fault_count;
+  }
+  if (!has_failed_sensor) {
+    return;
+  }
+  std::vector<bool> has_excluded_neighbor(deviations_hz.size());
+  for (const Line& line : estimator.get_context().grid.lines) {
+    const std::size_t from = to_index(line.from_bus);
+    const std::size_t to = to_index(line.to_bus);
+    if (trace.is_excluded(from) && trace.is_excluded(to)) {
+      has_excluded_neighbor[from] = has_excluded_neighbor[to] = true;
+    }
+  }
+  for (std::size_t bus = 0; bus < deviations_hz.size(); ++bus) {
+    if (excluded_counts_[bus] == ShedSchedule::max_fault_count && !has_excluded_neighbor[bus]) {
+      deviations_hz[bus] = NAN;
+    }
+  }
+}
+
 /// The first sample of the slip in its present direction.
 SampleIndex SplitDetector::find_onset(const Line& line) const {
   const auto get_slip_hz = [&line](const Reading& reading) {
@@ -88,11 +123,21 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
   const BusFrame& buses = frame.buses;
   Reading& reading = readings_.emplace_back(Reading{buses.index, buses.deviations_hz});
   dead_counts_.resize(buses.deviations_hz.size());
+  unheard_counts_.resize(dead_counts_.size());
+  has_energized_bus_ = false;
+  int returned_count = 0;
+  remove_failed_sensors(estimator, reading.deviations_hz);
   for (std::size_t bus = 0; bus < dead_counts_.size(); ++bus) {
-    reading.is_measured.push_back(!std::isnan(buses.deviations_hz[bus]));
+    reading.is_measured.push_back(!std::isnan(reading.deviations_hz[bus]));
     const bool is_dead = frame.is_heard[bus] && !(buses.voltages_pu[bus] > max_dead_pu);
+    has_energized_bus_ |=
+        buses.voltages_pu[bus] > max_dead_pu && dead_counts_[bus] > ShedSchedule::incident_count;
     dead_counts_[bus] = is_dead ? dead_counts_[bus] + 1 : 0;
+    returned_count += frame.is_heard[bus] && unheard_counts_[bus] > max_outage_count ? 1 : 0;
+    unheard_counts_[bus] =
+        frame.is_heard[bus] ? 0 : std::min(unheard_counts_[bus], max_outage_count) + 1;
   }
+  has_returned_area_ = exceeds_fault_budget(returned_count, dead_counts_.size());
   context.graph.fill_missing_values(reading.deviations_hz);
   if (std::ssize(readings_) > reference_count) {
     readings_.pop_front();
@@ -298,8 +343,9 @@ std::optional<SplitFinding> SplitDetector::confirm_slip(const DeficitEstimator& 
                                                 max_exchange_share * deficit_mw + error_mw;
                                        });
     // The sensors of one substation can drift together, so it must show that an exchange has ended.
-    const bool may_be_drift =
-        measured_counts.at(side) < 2 && (deficit_mw < 2 * error_mw || !is_isolated.at(side));
+    const bool may_be_drift = measured_counts.at(side) < 2 &&
+                              (deficit_mw < 2 * error_mw || !is_isolated.at(side)) &&
+                              !has_exchange_ended(exports.at(1 - side), imbalances.at(side));
     if (is_answered || may_be_drift || measured_counts.at(side) == 0) {
       return std::nullopt;
     }
@@ -307,8 +353,14 @@ std::optional<SplitFinding> SplitDetector::confirm_slip(const DeficitEstimator& 
   // A faulty meter or a fault upsets the balance of one side. The other suffices, if it is exact
   // enough to show that an exchange has ended.
   const std::size_t side = is_isolated.at(exact_side) ? exact_side : 1 - exact_side;
-  if (!is_isolated.at(side) ||
-      !(is_isolated.at(1 - side) || has_exchange_ended(exports.at(side), imbalances.at(side)))) {
+  const bool is_balanced =
+      is_isolated.at(side) &&
+      (is_isolated.at(1 - side) || has_exchange_ended(exports.at(side), imbalances.at(side)));
+  // A split that precedes the samples has moved the governors, so the models do not balance. More
+  // substations than may have failed sensors must then show it.
+  const bool is_old_split = onset_index < history.front().index + jump_count_ &&
+                            exceeds_fault_budget(std::ranges::min(measured_counts), sides.size());
+  if (!is_balanced && !is_old_split) {
     return std::nullopt;
   }
   return SplitFinding{balance.get_sides(), side, onset_index};

@@ -21,6 +21,12 @@ class SplitDetector {
                                         std::span<const std::uint32_t> open_lines,
                                         const ReportedLines& reported_lines);
 
+  /// Whether the newest frame shows voltage at a bus that had none for longer than an incident.
+  bool has_energized_bus() const { return has_energized_bus_; }
+
+  /// Whether it ends a long outage of more buses than the fault budget allows.
+  bool has_returned_area() const { return has_returned_area_; }
+
  private:
   struct Reading {
     SampleIndex index = 0;
@@ -37,13 +43,18 @@ class SplitDetector {
                                            std::span<const Line* const> lines, const Sides& sides,
                                            int count) const;
   std::optional<SplitFinding> find_dead_buses(const DeficitEstimator& estimator) const;
+  void remove_failed_sensors(const DeficitEstimator& estimator, std::vector<float>& deviations_hz);
   double compute_slip_mw(const Line& line, const BalanceSample& sample, int count) const;
   SampleIndex find_onset(const Line& line) const;
 
   int jump_count_;
   double undervoltage_pu_;
+  bool has_energized_bus_ = false;
+  bool has_returned_area_ = false;
   std::deque<Reading> readings_;
   std::vector<int> dead_counts_;  ///< By bus: the samples for which its relays have had no voltage.
+  std::vector<int> excluded_counts_;  ///< By bus: the samples for which it has been an outlier.
+  std::vector<int> unheard_counts_;   ///< By bus: the samples for which none has been heard.
 };
 
 }  // namespace zomara

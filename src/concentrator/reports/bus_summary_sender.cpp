@@ -2,6 +2,7 @@
 
 #include "common/core/dead_bus.hpp"
 #include "common/core/median.hpp"
+#include "common/protocol/arena_message.hpp"
 #include "common/protocol/report.hpp"
 
 namespace zomara {
@@ -19,7 +20,7 @@ constexpr int max_status_count = max_message_size / max_status_size - 1;
 constexpr std::size_t max_island_bus_count = max_message_size - max_status_size;
 
 std::shared_ptr<wire::Message> make_summary(GridTime now) {
-  auto message = std::make_shared<wire::Message>();
+  auto message = make_arena_message<wire::Message>();
   message->mutable_bus_summary()->set_sent_ns(to_nanoseconds(now));
   return message;
 }
@@ -27,7 +28,9 @@ std::shared_ptr<wire::Message> make_summary(GridTime now) {
 }  // namespace
 
 BusSummarySender::BusSummarySender(const Grid& grid, const SystemOptions& options)
-    : grid_(grid), buses_(grid.buses.size(), {SteadyMonitor(options)}) {}
+    : grid_(grid),
+      buses_(grid.buses.size(), {SteadyMonitor(options)}),
+      bus_reports_(grid.buses.size()) {}
 
 void BusSummarySender::add_frequency(BusId bus, GridTime time, float frequency_hz) {
   BusState& state = buses_[to_index(bus)];
@@ -64,12 +67,17 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard,
         bus_islands.substr(first, max_island_bus_count));
     send_to_each(coordinators, division, outbox);
   }
-  std::vector<BusReports> bus_reports(buses_.size());
+  for (BusReports& reports : bus_reports_) {
+    reports.sample_time = {};
+    reports.dead_count = 0;
+    reports.steady_times.clear();
+    reports.frequencies_hz.clear();
+  }
   for (const ServedFeeder& feeder : shard.get_feeders()) {
     const Report& report = feeder.report;
     if (feeder.has_reported_since(now - max_report_age) &&
         (report.alarms & wire::RELAY_ALARM_VOLTAGE_MISSING) == 0) {
-      BusReports& reports = bus_reports[to_index(grid_[report.feeder].bus)];
+      BusReports& reports = bus_reports_[to_index(grid_[report.feeder].bus)];
       reports.sample_time = std::max(reports.sample_time, report.sample_time);
       reports.dead_count += report.voltage_pu < dead_bus_voltage_pu ? 1 : 0;
       reports.steady_times.push_back(report.sample_time - report.steady_ms * 1ms);
@@ -78,14 +86,14 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard,
   }
   std::shared_ptr<wire::Message> message = make_summary(now);
   for (std::size_t index = 0; index < buses_.size(); ++index) {
-    if (bus_reports[index].steady_times.empty()) {
+    if (bus_reports_[index].steady_times.empty()) {
       continue;
     }
     if (message->bus_summary().buses_size() == max_status_count) {
       send_to_each(coordinators, std::exchange(message, make_summary(now)), outbox);
     }
     BusState& bus = buses_[index];
-    add_reports(bus_reports[index], bus);
+    add_reports(bus_reports_[index], bus);
     wire::BusStatus& status = *message->mutable_bus_summary()->add_buses();
     status.set_bus(index);
     status.set_voltage_ns(to_nanoseconds(bus.voltage_time));
@@ -94,7 +102,7 @@ void BusSummarySender::send_summary(GridTime now, const Shard& shard,
     if (const std::optional<GridTime> steady_since = bus.monitor.get_steady_since(now)) {
       status.set_steady_since_ns(to_nanoseconds(*steady_since));
       status.set_frequency_hz(bus.frequency_hz);
-    } else if (BusReports& reports = bus_reports[index]; !bus.outage_start) {
+    } else if (BusReports& reports = bus_reports_[index]; !bus.outage_start) {
       status.set_steady_since_ns(to_nanoseconds(select_median<GridTime>(reports.steady_times)));
       status.set_frequency_hz(select_median<float>(reports.frequencies_hz));
       status.set_is_unconfirmed(true);

@@ -47,6 +47,7 @@ class BusSummarySender {
 
   const Grid& grid_;
   std::vector<BusState> buses_;
+  std::vector<BusReports> bus_reports_;  ///< By bus. It keeps its storage between summaries.
   IntervalTimer timer_{period};
 };
 

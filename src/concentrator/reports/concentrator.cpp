@@ -2,14 +2,15 @@
 
 #include <map>
 
+#include "common/core/prefetch.hpp"
 #include "common/protocol/arena_message.hpp"
 #include "common/protocol/meter_reading.hpp"
 #include "common/protocol/routing.hpp"
-#include "concentrator/decision/fleet_monitor.hpp"
 #include "concentrator/reports/downlink_scheduler.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
 #include "concentrator/reports/meter_statistics.hpp"
 #include "concentrator/reports/model_cache.hpp"
+#include "concentrator/reports/monitor_runner.hpp"
 #include "concentrator/reports/sensor_comparison.hpp"
 #include "concentrator/reports/summary_sender.hpp"
 #include "concentrator/reports/table_distributor.hpp"
@@ -26,7 +27,8 @@ constexpr std::size_t cached_models_per_bus = 3;
 class Concentrator::Implementation {
  public:
   Implementation(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
-                 std::uint32_t index, CacheFiles cache_files)
+                 std::uint32_t index, CacheFiles cache_files,
+                 std::optional<DecisionThreadHooks> hooks)
       : grid_(grid),
         index_(index),
         concentrator_count_(server_counts.concentrator_count),
@@ -34,7 +36,7 @@ class Concentrator::Implementation {
         has_backup_trip_(options.has_backup_trip()),
         coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
-        monitor_(grid, options, index, server_counts.concentrator_count),
+        monitor_(grid, options, index, server_counts.concentrator_count, std::move(hooks)),
         cache_(options, std::move(cache_files)),
         tables_(grid.feeders.size()),
         downlinks_(grid, options.link_kbit_s),
@@ -49,16 +51,19 @@ class Concentrator::Implementation {
   void handle_reports(Now now, const ReportBatch& batch) {
     superseded_report_count_ += batch.superseded_count;
     rejected_report_count_ += batch.rejected_count;
-    for (const Report& report : batch.earlier_reports) {
-      add_report(now, report);
-    }
-    for (const Report& report : batch.reports) {
-      ++(add_report(now, report) ? accepted_report_count_ : superseded_report_count_);
-    }
+    std::vector<MonitorRunner::AcceptedReport> accepted;
+    accepted.reserve(batch.earlier_reports.size() + batch.reports.size());
+    add_reports(now, batch.earlier_reports, accepted);
+    const std::size_t earlier_count = accepted.size();
+    add_reports(now, batch.reports, accepted);
+    accepted_report_count_ += accepted.size() - earlier_count;
+    superseded_report_count_ += batch.reports.size() - (accepted.size() - earlier_count);
+    monitor_.handle_reports(now.grid, std::move(accepted));
     Outbox no_replies;
     for (const auto& [sender, message] : batch.messages) {
       handle_message(now, sender, *message, no_replies);
     }
+    monitor_.wake_thread();
   }
 
   /// The most urgent messages enter the outbox first.
@@ -78,7 +83,7 @@ class Concentrator::Implementation {
     summaries_.send_summary(now.grid, shard_, coordinators_, outbox);
     trace_.send_trace(now.grid, shard_, coordinators_, outbox);
     if (buses_.poll_timer(now.grid)) {
-      buses_.send_summary(now.grid, shard_, encode_bus_islands(), coordinators_, outbox);
+      buses_.send_summary(now.grid, shard_, monitor_.encode_bus_islands(), coordinators_, outbox);
     }
     models_.handle_timer(now.monotonic, outbox);
     meters_.send_summary(now.grid, coordinators_, outbox);
@@ -96,10 +101,11 @@ class Concentrator::Implementation {
     } else if (sender.role == Role::coordinator && sender.index < coordinators_.size()) {
       is_valid = handle_coordinator_message(now, sender, message, outbox);
     } else if (sender.role == Role::concentrator && message.has_fact_update()) {
-      is_valid = monitor_.handle_update(now.grid, sender.index, message.fact_update(), outbox);
+      monitor_.handle_update(now.grid, sender.index, message.fact_update(), outbox);
+      is_valid = true;  // The monitor counts those that it rejects.
     } else if (message.has_line_positions()) {
-      is_valid = monitor_.handle_line_positions(now.grid, sender, message.line_positions());
-      accepted_position_count_ += is_valid ? 1 : 0;
+      monitor_.handle_line_positions(now.grid, sender, message.line_positions());
+      is_valid = true;
     } else if (message.has_meter_reading()) {
       is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }
@@ -107,21 +113,31 @@ class Concentrator::Implementation {
     rejected_message_count_ += is_valid ? 0 : 1;
   }
 
+  void take_decisions(Now now, Outbox& outbox) {
+    const std::size_t first_index = outbox.size();
+    monitor_.take_output(outbox);
+    downlinks_.hold_messages(now.grid, first_index, outbox);
+  }
+
   void set_counter(const std::string& name, std::uint64_t value) { counters_[name] = value; }
 
   CacheFiles take_cache_files(Now now) { return cache_.take_changed_files(now.grid); }
 
  private:
-  /// Returns false unless `report` is the newest of a relay of this shard.
-  bool add_report(Now now, const Report& report) {
-    ServedFeeder* feeder = shard_.add_report(now.grid, report);
-    if (feeder != nullptr) {
-      feeder->is_bus_excluded = monitor_.is_bus_excluded(grid_[report.feeder].bus);
-      monitor_.handle_report(now.grid, report, feeder->has_sensor_alarm);
-      trace_.add_report(*feeder);
-      cache_.add_report(now.grid, report);
-    }
-    return feeder != nullptr;
+  /// Appends to `accepted` each report that is the newest of a relay of this shard.
+  void add_reports(Now now, std::span<const Report> reports,
+                   std::vector<MonitorRunner::AcceptedReport>& accepted) {
+    const auto prefetch_report = [this](const Report& report) {
+      shard_.prefetch_feeder(report.feeder);
+    };
+    visit_with_prefetch(reports, prefetch_report, [&](const Report& report) {
+      if (ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
+        feeder->is_bus_excluded = monitor_.is_bus_excluded(grid_[report.feeder].bus);
+        accepted.push_back({report, feeder->has_sensor_alarm});
+        trace_.add_report(*feeder);
+        cache_.add_report(now.grid, report);
+      }
+    });
   }
 
   SenderRole get_sender_role(GridTime now, SubstationId substation) const {
@@ -139,11 +155,21 @@ class Concentrator::Implementation {
            get_sender_role(now, grid_.feeders[feeder].substation) == SenderRole::standby;
   }
 
-  void schedule_downlinks(GridTime now, std::size_t first_index, Outbox& outbox) {
-    if (has_link_limit_) {
+  void update_sender_roles(GridTime now) {
+    std::vector<bool> heard_peers(concentrator_count_);
+    for (std::uint32_t index = 0; index < concentrator_count_; ++index) {
+      heard_peers[index] = monitor_.is_peer_heard(now, index);
+    }
+    if (std::exchange(heard_peers_, heard_peers) != heard_peers) {
       for (const SubstationId substation : shard_.get_substations()) {
         downlinks_.set_role(substation, get_sender_role(now, substation));
       }
+    }
+  }
+
+  void schedule_downlinks(GridTime now, std::size_t first_index, Outbox& outbox) {
+    if (has_link_limit_) {
+      update_sender_roles(now);
       downlinks_.hold_messages(now, first_index, outbox);
       downlinks_.release_messages(now, outbox);
     }
@@ -153,14 +179,6 @@ class Concentrator::Implementation {
     if (const auto model = parse_grid_model(content)) {
       monitor_.set_model(*model);
     }
-  }
-
-  std::string encode_bus_islands() const {
-    std::string indexes(monitor_.get_island_count() > 1 ? grid_.buses.size() : 0, 0);
-    for (std::size_t bus = 0; bus < indexes.size(); ++bus) {
-      indexes[bus] = static_cast<char>(monitor_.find_island(to_id<BusId>(bus)));
-    }
-    return indexes;
   }
 
   // Each handler returns false for an invalid message.
@@ -270,8 +288,9 @@ class Concentrator::Implementation {
     set_counter("reports_rejected", rejected_report_count_);
     set_counter("meter_readings_accepted", accepted_reading_count_);
     set_counter("meter_readings_rejected", rejected_reading_count_);
-    set_counter("line_positions_accepted", accepted_position_count_);
-    set_counter("messages_rejected", rejected_message_count_);
+    set_counter("line_positions_accepted", monitor_.get_accepted_position_count());
+    set_counter("messages_rejected", rejected_message_count_ + monitor_.get_rejected_count());
+    set_counter("decision_inputs_dropped", monitor_.get_dropped_count());
     set_counter("table_slices_received", slice_count_);
     set_counter("table_resends", tables_.get_resend_count());
     set_counter("model_cache_misses", models_.get_miss_count());
@@ -288,7 +307,7 @@ class Concentrator::Implementation {
   bool has_backup_trip_;
   std::vector<NodeId> coordinators_;
   Shard shard_;
-  FleetMonitor monitor_;
+  MonitorRunner monitor_;
   RestartCache cache_;
   TableDistributor tables_;
   DownlinkScheduler downlinks_;
@@ -300,6 +319,7 @@ class Concentrator::Implementation {
   BusSummarySender buses_;
   TraceBuilder trace_;
 
+  std::vector<bool> heard_peers_;  ///< By concentrator, when the roles were last set.
   IntervalTimer counter_timer_{1s};
   std::map<std::string, std::uint64_t> counters_;
   std::uint64_t slice_count_ = 0;
@@ -308,15 +328,14 @@ class Concentrator::Implementation {
   std::uint64_t rejected_report_count_ = 0;
   std::uint64_t accepted_reading_count_ = 0;
   std::uint64_t rejected_reading_count_ = 0;
-  std::uint64_t accepted_position_count_ = 0;
   std::uint64_t rejected_message_count_ = 0;
 };
 
 Concentrator::Concentrator(const Grid& grid, const SystemOptions& options,
                            const ServerCounts& server_counts, std::uint32_t index,
-                           CacheFiles cache_files)
+                           CacheFiles cache_files, std::optional<DecisionThreadHooks> hooks)
     : implementation_(std::make_unique<Implementation>(grid, options, server_counts, index,
-                                                       std::move(cache_files))) {}
+                                                       std::move(cache_files), std::move(hooks))) {}
 
 Concentrator::Concentrator(Concentrator&&) noexcept = default;
 Concentrator& Concentrator::operator=(Concentrator&&) noexcept = default;
@@ -333,6 +352,10 @@ void Concentrator::handle_timer(Now now, Outbox& outbox) {
 void Concentrator::handle_message(Now now, NodeId sender, const wire::Message& message,
                                   Outbox& outbox) {
   implementation_->handle_message(now, sender, message, outbox);
+}
+
+void Concentrator::take_decisions(Now now, Outbox& outbox) {
+  implementation_->take_decisions(now, outbox);
 }
 
 CacheFiles Concentrator::take_cache_files(Now now) {

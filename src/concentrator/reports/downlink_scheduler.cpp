@@ -6,6 +6,7 @@
 #include "common/core/link_traffic.hpp"
 #include "common/protocol/bundle.hpp"
 #include "common/protocol/envelope.hpp"
+#include "common/protocol/fragment.hpp"
 #include "common/protocol/island_summaries.hpp"
 
 namespace zomara {
@@ -15,10 +16,11 @@ namespace {
 constexpr double summary_share = 0.7;
 
 /// By `SenderRole`: the share of the link for the summaries of both and the sender's other
-/// messages. A standby has few of those.
-constexpr std::array sender_shares = {0.85, 0.75, 0.9};
+/// messages. The primary does not know what a standby sends, so a standby has only what it leaves,
+/// and spends none of that on summaries.
+constexpr std::array sender_shares = {0.85, 0.12, 0.9};
 
-/// A relay turns to the other concentrator whenever an answer is slow. Two senders would overfill
+/// A relay turns to the other concentrator whenever an answer is slow. Two senders would waste
 /// the link, so a standby waits until the relay has lacked one chunk for this long.
 constexpr Duration model_takeover_time = 5s;
 constexpr Duration max_request_gap = 2500ms;
@@ -36,6 +38,28 @@ constexpr Duration max_chunk_wait = 15s;
 /// The copies of a table for one substation can fall into two timer periods.
 constexpr Duration table_collection_time = 10ms;
 
+/// Tables are always on their way, so any round may wait behind one. Only a model's chunks, which
+/// are rare and many, take longer, but less than half of what the order allows.
+constexpr Duration max_fragment_time = 12ms;
+constexpr Duration max_chunk_fragment_time = 40ms;
+
+/// A smaller fragment would spend too much on its headers. This takes 63 ms at 64 kbit/s.
+constexpr std::size_t min_fragment_size = 450;
+
+/// The envelopes of a message are sealed with its first fragment, and expire.
+constexpr Duration max_fragment_span = max_stamp_error - 500ms;
+
+/// A datagram that the timer has delayed by up to this long does not delay the next one.
+constexpr Duration max_timer_delay = 5ms;
+
+/// A relay stays with a concentrator that answers, so a standby, which is slow, soon stops.
+Duration get_max_wait(const wire::Message& message, SenderRole role) {
+  if (!message.has_model_chunk()) {
+    return max_wait;
+  }
+  return role == SenderRole::standby ? max_request_gap : max_chunk_wait;
+}
+
 int get_priority(const wire::Message& message) {
   switch (message.body_case()) {
     case wire::Message::kLogAcknowledgement:
@@ -52,9 +76,11 @@ int get_priority(const wire::Message& message) {
 }  // namespace
 
 DownlinkScheduler::DownlinkScheduler(const Grid& grid, double link_kbit_s)
-    : grid_(grid),
-      link_kbit_s_(link_kbit_s),
-      links_(link_kbit_s > 0 ? grid.substations.size() : 0) {}
+    : link_kbit_s_(link_kbit_s),
+      links_(link_kbit_s > 0 ? grid.substations.size() : 0),
+      due_times_(links_.size(), GridTime::max()) {
+  std::ranges::transform(grid.feeders, std::back_inserter(substations_), &Feeder::substation);
+}
 
 void DownlinkScheduler::set_role(SubstationId substation, SenderRole role) {
   if (!links_.empty()) {
@@ -90,9 +116,11 @@ bool DownlinkScheduler::admit_summary(GridTime now, const SummaryFacts& summary,
   // Summaries come at their own period, so unused time carries over to the next one.
   const Duration interval = sender_count * get_busy_time(summary.size, summary_share);
   link.next_summary_time = std::clamp(link.next_summary_time, now - interval, now) + interval;
-  link.idle_time =
-      std::max(link.idle_time, now) +
-      sender_count * get_busy_time(summary.size, sender_shares.at(to_index(link.role)));
+  if (link.role != SenderRole::standby) {
+    link.idle_time =
+        std::max(link.idle_time, now) +
+        sender_count * get_busy_time(summary.size, sender_shares.at(to_index(link.role)));
+  }
   return true;
 }
 
@@ -116,9 +144,11 @@ void DownlinkScheduler::queue_message(GridTime now, const OutgoingMessage& outgo
   const auto has_relay = [&](const Entry& entry) {
     return std::ranges::count(entry.relays, outgoing.destination) > 0;
   };
-  if (std::ranges::any_of(link.sent_entries, [&](const Entry& entry) {
-        return entry.message == outgoing.message && has_relay(entry);
-      })) {
+  const auto is_repeated = [&](const Entry& entry) {
+    return entry.message == outgoing.message && has_relay(entry);
+  };
+  if (std::ranges::any_of(link.sent_entries, is_repeated) ||
+      (link.current_entry && is_repeated(*link.current_entry))) {
     return;
   }
   std::deque<Entry>& entries = link.waiting_entries;
@@ -152,7 +182,12 @@ void DownlinkScheduler::hold_messages(GridTime now, std::size_t first_index, Out
     if (outgoing.destination.role != Role::relay) {
       return false;
     }
-    Downlink& link = links_[to_index(grid_.feeders[outgoing.destination.index].substation)];
+    const std::size_t substation = to_index(substations_[outgoing.destination.index]);
+    Downlink& link = links_[substation];
+    if (!outgoing.message->has_incident_summary() || !link.waiting_entries.empty() ||
+        link.current_entry) {
+      due_times_[substation] = GridTime::min();
+    }
     if (!outgoing.message->has_incident_summary()) {
       if (!outgoing.message->has_model_chunk() ||
           admit_chunk(now, outgoing.message->model_chunk().chunk_index(), link)) {
@@ -172,28 +207,77 @@ void DownlinkScheduler::hold_messages(GridTime now, std::size_t first_index, Out
   outbox.erase(std::remove_if(outbox.begin() + first_index, outbox.end(), is_held), outbox.end());
 }
 
+std::size_t DownlinkScheduler::count_fragments(const Entry& entry) const {
+  const std::size_t size = get_bundle_size(entry.message->ByteSizeLong(), entry.relays.size());
+  const Duration max_time =
+      entry.message->has_model_chunk() ? max_chunk_fragment_time : max_fragment_time;
+  const std::size_t count = std::min<std::size_t>(
+      (size - 1) / min_fragment_size, get_transmission_time(size, link_kbit_s_) / max_time);
+  return std::min(count + 1, max_fragment_count);
+}
+
+void DownlinkScheduler::send_fragment(GridTime now, Downlink& link, Outbox& outbox) const {
+  Entry& entry = link.current_entry.value();
+  for (const NodeId relay : entry.relays) {
+    outbox.push_back({relay, entry.message, entry.fragment});
+  }
+  std::size_t size = get_bundle_size(entry.message->ByteSizeLong(), entry.relays.size());
+  size = entry.fragment.count > 1 ? get_fragment_size(size, entry.fragment.count) : size;
+  link.idle_time = (now - link.idle_time <= max_timer_delay ? link.idle_time : now) +
+                   get_busy_time(size, sender_shares.at(to_index(link.role)));
+  if (entry.fragment.is_last()) {
+    link.sent_entries.emplace_back(std::move(entry)).time = now;
+    link.current_entry.reset();
+  } else {
+    ++entry.fragment.index;
+  }
+}
+
 void DownlinkScheduler::release_messages(GridTime now, Outbox& outbox) {
-  for (Downlink& link : links_) {
+  for (std::size_t substation = 0; substation < links_.size(); ++substation) {
+    if (now < due_times_[substation]) {
+      continue;
+    }
+    Downlink& link = links_[substation];
     while (!link.sent_entries.empty() && now - link.sent_entries.front().time > repeat_time) {
       link.sent_entries.pop_front();
     }
     std::deque<Entry>& entries = link.waiting_entries;
-    std::erase_if(entries, [now](const Entry& entry) {
-      return now - entry.time > max_wait &&
-             (now - entry.time > max_chunk_wait || !entry.message->has_model_chunk());
+    std::erase_if(entries, [&](const Entry& entry) {
+      return now - entry.time > get_max_wait(*entry.message, link.role);
     });
-    while (!entries.empty() && now >= link.round_expiry && now >= link.idle_time &&
-           (!entries.front().message->has_table_slice() ||
-            now - entries.front().time >= table_collection_time)) {
-      Entry& entry = link.sent_entries.emplace_back(std::move(entries.front()));
-      entries.pop_front();
-      entry.time = now;
-      send_to_each(entry.relays, entry.message, outbox);
-      link.idle_time =
-          now + get_busy_time(get_bundle_size(entry.message->ByteSizeLong(), entry.relays.size()),
-                              sender_shares.at(to_index(link.role)));
+    if (link.current_entry && now - link.current_entry->time > max_fragment_span) {
+      link.current_entry.reset();
     }
+    while (now >= link.round_expiry && now >= link.idle_time) {
+      if (!link.current_entry) {
+        if (entries.empty() || (entries.front().message->has_table_slice() &&
+                                now - entries.front().time < table_collection_time)) {
+          break;
+        }
+        Entry& entry = link.current_entry.emplace(std::move(entries.front()));
+        entries.pop_front();
+        entry.time = now;
+        entry.fragment = {.substation = static_cast<std::uint32_t>(substation),
+                          .count = static_cast<std::uint8_t>(count_fragments(entry))};
+      }
+      send_fragment(now, link, outbox);
+    }
+    due_times_[substation] = find_due_time(link);
   }
+}
+
+GridTime DownlinkScheduler::find_due_time(const Downlink& link) {
+  GridTime time =
+      link.sent_entries.empty() ? GridTime::max() : link.sent_entries.front().time + repeat_time;
+  if (link.current_entry) {
+    time = std::min(time, std::max(link.round_expiry, link.idle_time));
+  }
+  for (const Entry& entry : link.waiting_entries) {
+    time = std::min({time, std::max(link.round_expiry, link.idle_time),
+                     entry.time + get_max_wait(*entry.message, link.role)});
+  }
+  return time;
 }
 
 }  // namespace zomara

@@ -17,14 +17,15 @@ enum class SenderRole : std::uint8_t {
 };
 
 /// Keeps what a concentrator sends to each substation within its share of that substation's link.
-/// The link then has no queue, so a round waits only for the datagram in transmission.
+/// The link then has no queue, so a round waits only for the datagram in transmission. A long
+/// message travels in fragments, to keep that short.
 ///
 /// A new round leaves at once. Other summaries are dropped if they come too often, since each
 /// replaces the last. All else waits until no round is live, and leaves by priority: switch orders,
 /// acknowledgements, tables, and then models.
 class DownlinkScheduler {
  public:
-  /// A `link_kbit_s` of 0 passes every message at once. `grid` must outlive the scheduler.
+  /// A `link_kbit_s` of 0 passes every message at once.
   DownlinkScheduler(const Grid& grid, double link_kbit_s);
 
   void set_role(SubstationId substation, SenderRole role);
@@ -35,11 +36,12 @@ class DownlinkScheduler {
   void release_messages(GridTime now, Outbox& outbox);
 
  private:
-  /// One datagram.
+  /// One bundle.
   struct Entry {
     std::shared_ptr<const wire::Message> message;
     std::vector<NodeId> relays;
-    GridTime time;  ///< When it was last requested, or when it was sent.
+    GridTime time;           ///< When it was last requested, or when it was sent.
+    FragmentIndex fragment;  ///< The next to leave.
   };
 
   struct Downlink {
@@ -47,8 +49,9 @@ class DownlinkScheduler {
     GridTime next_summary_time;  ///< The same, of the summaries' own share.
     GridTime round_expiry;
     std::int64_t round_issued_ns = 0;
-    std::deque<Entry> waiting_entries;  ///< By priority.
-    std::deque<Entry> sent_entries;     ///< By time.
+    std::deque<Entry> waiting_entries;   ///< By priority.
+    std::optional<Entry> current_entry;  ///< Its first fragment has left.
+    std::deque<Entry> sent_entries;      ///< By time.
     /// The first chunk of the newest request to a standby, and since when requests have begun with
     /// it.
     std::uint32_t missing_chunk_index = 0;
@@ -68,12 +71,17 @@ class DownlinkScheduler {
   static SummaryFacts describe_summary(const wire::Message& message);
   static bool admit_chunk(GridTime now, std::uint32_t chunk_index, Downlink& link);
   static void queue_message(GridTime now, const OutgoingMessage& outgoing, Downlink& link);
+  static GridTime find_due_time(const Downlink& link);
+  std::size_t count_fragments(const Entry& entry) const;
+  void send_fragment(GridTime now, Downlink& link, Outbox& outbox) const;
   Duration get_busy_time(std::size_t size, double share) const;
   bool admit_summary(GridTime now, const SummaryFacts& summary, Downlink& link) const;
 
-  const Grid& grid_;
   double link_kbit_s_;
   std::vector<Downlink> links_;  ///< By substation.
+  /// By substation: until then, `release_messages` has nothing to send or to discard.
+  std::vector<GridTime> due_times_;
+  std::vector<SubstationId> substations_;  ///< By feeder.
 };
 
 }  // namespace zomara

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "common/core/prefetch.hpp"
 #include "common/protocol/routing.hpp"
 
 namespace zomara {
@@ -10,10 +11,9 @@ namespace {
 /// The newest reading wins, so one dated further ahead would hide the true ones that follow.
 constexpr Duration max_clock_lead = 200ms;
 
-void update_breaker(ServedFeeder& feeder, GridTime read_time, const BreakerState& state) {
-  if (read_time > feeder.breaker_read_time) {
-    feeder.breaker_read_time = read_time;
-    feeder.breaker = state;
+void update_breaker(BreakerReading& reading, GridTime read_time, const BreakerState& state) {
+  if (read_time > reading.read_time) {
+    reading = {state, read_time};
   }
 }
 
@@ -24,14 +24,25 @@ Shard::Shard(const Grid& grid, std::uint32_t concentrator_index, std::uint32_t c
       substations_(list_served_substations(grid, {Role::concentrator, concentrator_index},
                                            concentrator_count)),
       slots_(grid.feeders.size(), std::numeric_limits<std::uint32_t>::max()),
-      confirmed_times_(grid.substations.size(), GridTime::min()),
-      breaker_counts_(grid.substations.size()) {
+      records_(grid.substations.size()) {
   for (const SubstationId substation : substations_) {
-    breaker_counts_[to_index(substation)] = grid[substation].feeders.size();
+    ServedSubstation& record = records_[to_index(substation)];
+    record.first_slot = feeders_.size();
+    record.feeder_count = record.breaker_count = grid[substation].feeders.size();
     for (const FeederId feeder : grid[substation].feeders) {
       slots_[to_index(feeder)] = feeders_.size();
       feeders_.emplace_back().report.feeder = feeder;
     }
+  }
+  breakers_.resize(feeders_.size());
+}
+
+void Shard::prefetch_feeder(FeederId feeder) const {
+  if (const std::size_t index = to_index(feeder);
+      index < slots_.size() && slots_[index] < feeders_.size()) {
+    prefetch_object(feeders_[slots_[index]]);
+    prefetch_object(breakers_[slots_[index]]);
+    prefetch_object(grid_[feeder].bus);
   }
 }
 
@@ -50,7 +61,7 @@ ServedFeeder* Shard::add_report(GridTime now, const Report& report) {
   }
   feeder->report = report;
   if (report.breaker) {
-    update_breaker(*feeder, report.sample_time, *report.breaker);
+    update_breaker(breakers_[feeder - feeders_.data()], report.sample_time, *report.breaker);
   }
   if (report.movement_count) {
     confirm_readings(grid_[report.feeder].substation, report.sample_time, *report.movement_count);
@@ -61,40 +72,37 @@ ServedFeeder* Shard::add_report(GridTime now, const Report& report) {
 /// Counts only rise, so if older readings have the same sum, no breaker has moved since.
 void Shard::confirm_readings(SubstationId substation, GridTime read_time,
                              std::uint16_t movement_count) {
-  GridTime& confirmed_time = confirmed_times_[to_index(substation)];
-  if (read_time <= confirmed_time) {
+  ServedSubstation& record = records_[to_index(substation)];
+  if (read_time <= record.confirmed_time) {
     return;
   }
-  const std::span<ServedFeeder> feeders =
-      get_feeders(substation).first(breaker_counts_[to_index(substation)]);
+  const auto breakers = std::span(breakers_).subspan(record.first_slot, record.breaker_count);
   std::uint16_t known_count = 0;
-  for (const ServedFeeder& feeder : feeders) {
-    if (feeder.breaker_read_time > read_time) {
+  for (const BreakerReading& breaker : breakers) {
+    if (breaker.read_time > read_time) {
       return;
     }
-    known_count += count_movements(feeder.breaker);
+    known_count += count_movements(breaker.state);
   }
   if (known_count == movement_count) {
-    confirmed_time = read_time;
-    for (ServedFeeder& feeder : feeders) {
-      feeder.breaker_read_time = read_time;
+    record.confirmed_time = read_time;
+    for (BreakerReading& breaker : breakers) {
+      breaker.read_time = read_time;
     }
   }
 }
 
 bool Shard::add_status(GridTime now, FeederId sender, const wire::RelayStatus& status) {
-  const std::span<ServedFeeder> feeders = get_feeders(grid_[sender].substation);
+  ServedSubstation& record = records_[to_index(grid_[sender].substation)];
   const GridTime read_time = to_grid_time(status.read_ns());
   if (read_time > now + max_clock_lead) {
     return false;
   }
   // While a feeder is being added, relays list fewer or more breakers than this node does.
-  const int breaker_count =
-      std::min(status.operation_counts_size(), static_cast<int>(feeders.size()));
-  breaker_counts_[to_index(grid_[sender].substation)] = breaker_count;
-  for (int index = 0; index < breaker_count; ++index) {
+  record.breaker_count = std::min<int>(status.operation_counts_size(), record.feeder_count);
+  for (int index = 0; index < record.breaker_count; ++index) {
     if ((status.synced_mask() >> index & 1) != 0) {
-      update_breaker(feeders[index], read_time,
+      update_breaker(breakers_[record.first_slot + index], read_time,
                      {status.operation_counts(index), (status.open_mask() >> index & 1) != 0});
     }
   }
@@ -102,8 +110,8 @@ bool Shard::add_status(GridTime now, FeederId sender, const wire::RelayStatus& s
 }
 
 std::span<ServedFeeder> Shard::get_feeders(SubstationId substation) {
-  const std::vector<FeederId>& ids = grid_[substation].feeders;
-  return std::span(feeders_).subspan(slots_[to_index(ids.front())], ids.size());
+  const ServedSubstation& record = records_[to_index(substation)];
+  return std::span(feeders_).subspan(record.first_slot, record.feeder_count);
 }
 
 }  // namespace zomara

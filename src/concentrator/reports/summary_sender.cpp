@@ -27,11 +27,11 @@ void fill_relay(const ServedFeeder& feeder, std::uint32_t breaker_index,
   summary.set_alarms(feeder.get_alarms());
 }
 
-void fill_breaker(const ServedFeeder& feeder, wire::BreakerSummary& summary) {
-  summary.set_feeder(to_index(feeder.report.feeder));
-  summary.set_read_ns(to_nanoseconds(feeder.breaker_read_time));
-  summary.set_is_open(feeder.breaker.is_open);
-  summary.set_operation_count(feeder.breaker.operation_count);
+void fill_breaker(FeederId feeder, const BreakerReading& breaker, wire::BreakerSummary& summary) {
+  summary.set_feeder(to_index(feeder));
+  summary.set_read_ns(to_nanoseconds(breaker.read_time));
+  summary.set_is_open(breaker.state.is_open);
+  summary.set_operation_count(breaker.state.operation_count);
 }
 
 std::shared_ptr<wire::Message> make_summary(GridTime now) {
@@ -79,9 +79,11 @@ void SummarySender::send_summary(GridTime now, const Shard& shard,
       fill_relay(feeder, sent.breaker_index, *message->mutable_fleet_summary()->add_relays());
       size += max_relay_size;
     }
-    if (feeder.breaker_read_time > sent.breaker_read_time) {
-      sent.breaker_read_time = feeder.breaker_read_time;
-      fill_breaker(feeder, *message->mutable_fleet_summary()->add_breakers());
+    if (const BreakerReading& breaker = shard.get_breakers()[index];
+        breaker.read_time > sent.breaker_read_time) {
+      sent.breaker_read_time = breaker.read_time;
+      fill_breaker(feeder.report.feeder, breaker,
+                   *message->mutable_fleet_summary()->add_breakers());
       size += max_breaker_size;
     }
   }

@@ -39,10 +39,11 @@ std::optional<GridTime> find_median_steady_since(GridTime now, const Shard& shar
 float compute_load_relief_share(GridTime now, const Grid& grid, const Shard& shard) {
   double relief_mw = 0;
   double load_mw = 0;
-  for (const ServedFeeder& feeder : shard.get_feeders()) {
+  for (std::size_t index = 0; const ServedFeeder& feeder : shard.get_feeders()) {
     const Report& report = feeder.report;
+    const bool is_open = shard.get_breakers()[index++].state.is_open;
     const double peak_mw = grid[report.feeder].peak_mw;
-    if (feeder.has_reported_since(now - max_report_age) && !feeder.breaker.is_open &&
+    if (feeder.has_reported_since(now - max_report_age) && !is_open &&
         is_plausible_load(report.load_mw, peak_mw) &&
         is_plausible_load(report.sampled_load_mw, peak_mw)) {
       relief_mw += report.load_mw - report.sampled_load_mw;

@@ -8,18 +8,21 @@
 
 namespace zomara::api {
 
-void apply_change_control(std::span<const Account> accounts, Access role,
-                          OperatorCommand& command) {
+void apply_change_control(const ApiSettings& settings, Access role, OperatorCommand& command) {
   if (!is_controlled_change(command.action)) {
     return;
   }
-  const bool has_engineer = std::ranges::count(accounts, Access::engineer, &Account::role) > 0;
+  const auto has_role = [&](Access other) {
+    return settings.provider_roles.contains(other) ||
+           std::ranges::count(settings.accounts, other, &Account::role) > 0;
+  };
+  const bool has_engineer = has_role(Access::engineer);
   if (has_engineer && role != Access::engineer) {
     throw ApiError(403, "forbidden",
                    "This change needs an account with the engineer role. An operator can inhibit "
                    "feeders for up to 24 h.");
   }
-  command.needs_approval = std::ranges::count(accounts, Access::approver, &Account::role) > 0;
+  command.needs_approval = has_role(Access::approver);
   if ((has_engineer || command.needs_approval) &&
       command.note.find_first_not_of(' ') == std::string::npos) {
     throw InputError("this change needs a note that gives its reason");

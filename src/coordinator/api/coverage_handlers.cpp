@@ -12,8 +12,7 @@ namespace {
 /// Indexed by `CoverageState`.
 constexpr std::array<std::string_view, 3> state_names = {"unknown", "covered", "not_covered"};
 
-constexpr std::string_view split_message =
-    "The lines that are out of service split the grid, so no trip can be simulated.";
+constexpr std::string_view split_message = "The grid is split, so no trip can be simulated.";
 
 Json encode_result(const Coverage& coverage) {
   const PlannedCut& cut = coverage.cut;

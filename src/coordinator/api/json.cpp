@@ -21,6 +21,15 @@ HttpResponse make_error_response(int status, std::string_view reason, std::strin
                             status);
 }
 
+HttpResponse make_error_response(const std::exception& error) {
+  if (const auto* api_error = dynamic_cast<const ApiError*>(&error)) {
+    return make_error_response(api_error->status, api_error->reason, error.what());
+  }
+  return dynamic_cast<const InputError*>(&error) != nullptr
+             ? make_error_response(400, "invalid_request", error.what())
+             : make_error_response(500, "internal_error", error.what());
+}
+
 Json encode_time(GridTime time) {
   // Whole microseconds are exact in a double, so sample times print without rounding noise.
   const auto time_us = std::chrono::round<std::chrono::microseconds>(time.time_since_epoch());

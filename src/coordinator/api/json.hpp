@@ -22,6 +22,8 @@ inline constexpr std::size_t max_page_size = 1'000;
 std::string serialize_json(const Json& value);
 HttpResponse make_json_response(const Json& body, int status = 200);
 HttpResponse make_error_response(int status, std::string_view reason, std::string_view message);
+/// Returns the status of an `ApiError`, 400 for an `InputError`, and otherwise 500.
+HttpResponse make_error_response(const std::exception& error);
 
 /// Returns seconds on the sample clock, or null for the epoch, which means never.
 Json encode_time(GridTime time);

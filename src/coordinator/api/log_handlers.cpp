@@ -175,6 +175,7 @@ HttpResponse list_audit_entries(const ApiRequest& request) {
     return {{"time_s", encode_time(entry.time_ns())},
             {"request_id", entry.request_id()},
             {"operator", entry.operator_name()},
+            {"subject", encode_if(!entry.operator_subject().empty(), entry.operator_subject())},
             {"description", entry.description()},
             {"note", entry.note()},
             {"changes", encode_changes(request.grid, entry)},

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -99,6 +100,9 @@ struct ApiSettings {
   std::vector<Route> extra_routes;
   /// The daemon's own counters, such as dropped datagrams, for metrics.
   std::function<std::map<std::string, std::uint64_t>()> get_daemon_counters;
+  /// The roles that the identity provider can grant.
+  std::set<Access> provider_roles;
+  AccountFinder find_provider_account;  ///< Empty with no provider.
 };
 
 /// Returns the routes of the OpenAPI document.

@@ -110,17 +110,13 @@ void ApiService::serve_request(Now now, std::uint64_t id, const HttpRequest& req
   std::optional<HttpResponse> response;
   try {
     response = route_request(now, id, request, received_time, may_defer);
-  } catch (const ApiError& error) {
+  } catch (const std::exception& error) {
     if (may_defer && dynamic_cast<const ReplicaLagError*>(&error) != nullptr) {
       return lagging_reads_.push_back(
           {id, request, now.monotonic + max_read_deferral, received_time});
     }
-    response = api::make_error_response(error.status, error.reason, error.what());
-  } catch (const InputError& error) {
-    response = api::make_error_response(400, "invalid_request", error.what());
-  } catch (const std::exception& error) {
     // Handlers only read, so a failed one leaves the coordinator able to go on planning tables.
-    response = api::make_error_response(500, "internal_error", error.what());
+    response = api::make_error_response(error);
   }
   if (response) {
     send_response(id, std::move(*response), output);
@@ -197,7 +193,8 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
       allowed_methods += (allowed_methods.empty() ? "" : ", ") + route.method;
       continue;
     }
-    const Account account = authenticate_token(settings_.accounts, request.token);
+    const Account account =
+        authenticate_token(settings_.accounts, request.token, settings_.find_provider_account);
     authorize_request(route, account.role);
     validate_query(route, target.query);
     if (may_defer && route.awaits_reopening &&
@@ -243,7 +240,8 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
     }
     OperatorCommand command = route.parse_command(routed);
     command.operator_name = account.name;
-    api::apply_change_control(settings_.accounts, account.role, command);
+    command.operator_subject = account.subject;
+    api::apply_change_control(settings_, account.role, command);
     pending_commands_.push_back(
         {id, command.request_id, command, {account.name, request.target, request.body}});
     return std::nullopt;

@@ -287,6 +287,7 @@ HttpResponse get_preview(const ApiRequest& request) {
     CoverageInputs inputs =
         read_coverage_inputs(request.grid, coordinator.get_state(), preview.ranking);
     inputs.credit_mw = preview.credit_mw;
+    inputs.is_split = coordinator.find_coverage_inputs(request.now).value_or(inputs).is_split;
     coverage = coordinator.get_coverage_monitor().list_units(
         request.grid, coordinator.get_config().options, inputs);
   }

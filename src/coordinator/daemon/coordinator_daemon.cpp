@@ -31,6 +31,7 @@
 #include "coordinator/daemon/slice_signer.hpp"
 #include "coordinator/node/coordinator.hpp"
 #include "coordinator/node/server_monitor.hpp"
+#include "coordinator/oidc/oidc_service.hpp"
 #include "coordinator/webhook/webhook_service.hpp"
 #include "store/etcd/client.hpp"
 #include "store/etcd/methods.hpp"
@@ -59,17 +60,28 @@ CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& 
           }};
 }
 
-ApiSettings make_api_settings(const NodeConfig& config,
-                              std::function<CounterTotals()> get_counters) {
-  ApiSettings settings{.accounts = config.accounts, .get_daemon_counters = std::move(get_counters)};
-  settings.coordinator_urls.resize(config.server_counts.coordinator_count);
+std::vector<std::string> list_coordinator_urls(const NodeConfig& config) {
+  std::vector<std::string> urls(config.server_counts.coordinator_count);
   for (const Peer& peer : config.peers) {
     if (peer.id.role == Role::coordinator) {
-      settings.coordinator_urls.at(peer.id.index) =
-          format_api_url(peer.get_endpoint(http_port_offset));
+      urls.at(peer.id.index) = format_api_url(peer.get_endpoint(http_port_offset));
     }
   }
+  return urls;
+}
+
+ApiSettings make_api_settings(const NodeConfig& config, std::function<CounterTotals()> get_counters,
+                              AccountFinder find_provider_account) {
+  ApiSettings settings{.accounts = config.accounts,
+                       .coordinator_urls = list_coordinator_urls(config),
+                       .get_daemon_counters = std::move(get_counters),
+                       .find_provider_account = std::move(find_provider_account)};
   settings.extra_routes = make_console_routes(settings.coordinator_urls);
+  if (config.oidc) {
+    for (const RoleGrant& grant : config.oidc->grants) {
+      settings.provider_roles.insert(grant.role);
+    }
+  }
   return settings;
 }
 
@@ -81,13 +93,18 @@ class CoordinatorDaemon {
         clock_(clock),
         conditions_(config),
         coordinator_(make_coordinator_config(config, grid)),
-        api_(coordinator_, make_api_settings(config, [this] { return get_counters(); })),
+        api_(coordinator_, make_api_settings(
+                               config, [this] { return get_counters(); }, make_account_finder())),
         control_(config, clock.get_now().grid),
         store_(config),
         exit_detector_(config, http_port_offset,
                        [this](std::uint32_t index) { peer_exits_.post_item(index); }),
+        oidc_(config.oidc ? std::make_unique<OidcService>(
+                                config, list_coordinator_urls(config),
+                                std::bind_front(&CoordinatorDaemon::queue_request, this))
+                          : nullptr),
         http_server_(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
-                     std::bind_front(&CoordinatorDaemon::queue_request, this),
+                     std::bind_front(&CoordinatorDaemon::handle_http_request, this),
                      {.check_header =
                           [this](const HttpRequest& request, std::size_t body_size,
                                  std::size_t checked_size) {
@@ -238,7 +255,20 @@ class CoordinatorDaemon {
     }
   }
 
-  /// Runs on the threads of the HTTP server and the IEC 104 server.
+  AccountFinder make_account_finder() {
+    return
+        [this](const std::string& token) { return oidc_ ? oidc_->find_account(token) : Account(); };
+  }
+
+  void handle_http_request(HttpRequest request, HttpResponder responder) {
+    if (!oidc_) {
+      queue_request(std::move(request), std::move(responder));
+    } else if (!conditions_.get_isolation(config_.self.id).is_inbound_blocked) {
+      oidc_->handle_request(std::move(request), std::move(responder));
+    }
+  }
+
+  /// Runs on the threads of the HTTP server, the IEC 104 server and `oidc_`.
   void queue_request(HttpRequest request, HttpResponder responder) {
     if (!conditions_.get_isolation(config_.self.id).is_inbound_blocked) {
       requests_.add_request(
@@ -371,7 +401,7 @@ class CoordinatorDaemon {
                                                                     max_queued_result_count};
   Mailbox<ApiResponse> slow_responses_{wake_event_, max_queued_result_count};
   Mailbox<std::uint32_t> peer_exits_{wake_event_, max_queued_result_count};
-  RequestQueue requests_{config_};
+  RequestQueue requests_{config_, make_account_finder()};
 
   // These own threads that post to the mailboxes, so they are destroyed first.
   EtcdClient store_;
@@ -385,6 +415,7 @@ class CoordinatorDaemon {
   WorkerThread trip_worker_;  ///< Separate, so that a fit never delays the models.
   WorkerThread coverage_worker_;
   WorkerThread request_worker_;  ///< For slow reads.
+  std::unique_ptr<OidcService> oidc_;
   HttpServer http_server_;
   std::optional<Iec104Service> iec104_;
   std::optional<WebhookService> webhook_;

@@ -81,7 +81,7 @@ RequestQueue::RequestClass RequestQueue::classify_request(const HttpRequest& req
 
 Account RequestQueue::authenticate_request(const HttpRequest& request) {
   const std::scoped_lock lock(config_mutex_);
-  return authenticate_token(config_.get_config().accounts, request.token);
+  return authenticate_token(config_.get_config().accounts, request.token, find_provider_account_);
 }
 
 HttpResponse RequestQueue::refuse_request(int status, std::string_view reason,

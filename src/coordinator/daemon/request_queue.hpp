@@ -31,7 +31,8 @@ class RequestQueue {
   static constexpr Duration max_body_burst = 3s;
 
   /// `config` must outlive the queue.
-  explicit RequestQueue(const NodeConfig& config) : config_(config) {}
+  explicit RequestQueue(const NodeConfig& config, AccountFinder find_provider_account = {})
+      : config_(config), find_provider_account_(std::move(find_provider_account)) {}
 
   /// For the HTTP server's thread. Returns a refusal if the body must not be read. The sizes are
   /// those of `HttpLimits::check_header`.
@@ -57,6 +58,7 @@ class RequestQueue {
 
   std::mutex config_mutex_;
   CurrentConfig config_;
+  AccountFinder find_provider_account_;
   /// By account: when its past bodies would have been received at the rate limit.
   std::map<std::string, MonotonicTime> body_budget_times_;
   std::atomic<std::uint64_t> refused_count_ = 0;

@@ -7,8 +7,8 @@
 namespace zomara::iec104 {
 namespace {
 
-/// An alarm's record has no commit time. One that is first read at start-up counts as committed
-/// this long after its transition, which covers an election and a short outage of the store.
+/// A transition that its record does not list, as in an earlier release, counts as committed this
+/// long after its time. That covers an election and a short outage of the store.
 constexpr Duration max_alarm_commit_delay = 1min;
 
 /// Without the time of the operation, the tag is marked invalid and holds an estimate.
@@ -33,7 +33,7 @@ std::vector<Event> EventSource::take_events(const CommittedState& state, GridTim
   const GridTime since = (is_first ? replay_time : write_time_) - max_clock_skew;
   read_log(state.log, since, opening_position_, events);
   read_log(state.closings, since, closing_position_, events);
-  read_alarms(state, is_first ? since : GridTime(), events);
+  read_alarms(state, is_first ? since : GridTime(), write_time, events);
   for (Event& event : events) {
     event.after_write_time = write_time_;
     event.by_write_time = is_first ? std::min(event.by_write_time, write_time) : write_time;
@@ -66,41 +66,59 @@ void EventSource::read_log(const EventLog& log, GridTime since, LogPosition& pos
               entries.empty() ? OpeningKey() : get_opening_key(entries.back().record)};
 }
 
-void EventSource::read_alarms(const CommittedState& state, GridTime since,
+void EventSource::read_alarms(const CommittedState& state, GridTime since, GridTime write_time,
                               std::vector<Event>& events) {
-  // An alarm that spreads is cleared and raised at one time, which counts as a raising.
-  std::map<std::pair<std::size_t, GridTime>, bool> transitions;
+  struct Transition {
+    bool is_active = false;
+    GridTime by_write_time;
+  };
+  std::map<std::pair<std::size_t, GridTime>, Transition> transitions;
   const auto add_transitions = [&](const stored::AlarmList& alarms) {
     for (const stored::AlarmRecord& record : alarms.entries()) {
       const std::optional<std::size_t> index = points_.find_alarm(record.alarm_id());
       if (!index || record.raised_ns() == 0) {
         continue;
       }
-      const auto add_transition = [&](GridTime time, bool is_active) {
-        if (std::pair(time, is_active) > alarm_transitions_[*index]) {
-          transitions[{*index, time}] = is_active;
+      // An alarm that spreads is cleared and raised at one time. The later record's raising counts.
+      const auto add_transition = [&](std::int64_t time_ns, bool is_active,
+                                      std::optional<GridTime> written_time = {}) {
+        const GridTime time = to_grid_time(time_ns);
+        if (is_misdated(time, write_time)) {
+          misdated_times_.insert(time);
+        }
+        if (std::pair(time, is_active) > alarm_transitions_[*index] &&
+            !misdated_times_.contains(time)) {
+          transitions[{*index, time}] = {is_active,
+                                         written_time.value_or(time + max_alarm_commit_delay)};
         }
       };
-      // Raisings in quick succession share a record, which keeps only the first and the last.
       if (record.first_raised_ns() != 0) {
-        add_transition(to_grid_time(record.first_raised_ns()), true);
+        add_transition(record.first_raised_ns(), true);
       }
-      add_transition(to_grid_time(record.raised_ns()), true);
+      add_transition(record.raised_ns(), true);
       if (record.cleared_ns() != 0) {
-        add_transition(to_grid_time(std::max(record.cleared_ns(), record.raised_ns() + 1)), false);
+        add_transition(std::max(record.cleared_ns(), record.raised_ns() + 1), false);
+      }
+      for (const stored::AlarmTransition& transition : record.transitions()) {
+        // A new leader can find that a cleared condition has held throughout.
+        if (transition.is_raised() || transition.time_ns() < record.raised_ns() ||
+            record.cleared_ns() != 0) {
+          add_transition(transition.time_ns(), transition.is_raised(),
+                         to_grid_time(transition.written_ns()));
+        }
       }
     }
   };
   std::ranges::for_each(state.alarm_history, add_transitions);
   add_transitions(state.alarms);
-  for (const auto& [key, is_active] : transitions) {
+  for (const auto& [key, transition] : transitions) {
     const auto& [index, time] = key;
-    alarm_transitions_[index] = {time, is_active};
-    if (time + max_alarm_commit_delay >= since) {
+    alarm_transitions_[index] = {time, transition.is_active};
+    if (transition.by_write_time >= since) {
       events.push_back({.point_index = static_cast<std::uint32_t>(index),
-                        .state = is_active ? 1.0F : 0.0F,
+                        .state = transition.is_active ? 1.0F : 0.0F,
                         .time_tag = {time},
-                        .by_write_time = time + max_alarm_commit_delay});
+                        .by_write_time = transition.by_write_time});
     }
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "coordinator/iec104/points.hpp"
 #include "coordinator/iec104/snapshot.hpp"
 #include "coordinator/state/committed_state.hpp"
@@ -30,7 +32,8 @@ class EventSource {
 
   void read_log(const EventLog& log, GridTime since, LogPosition& position,
                 std::vector<Event>& events) const;
-  void read_alarms(const CommittedState& state, GridTime since, std::vector<Event>& events);
+  void read_alarms(const CommittedState& state, GridTime since, GridTime write_time,
+                   std::vector<Event>& events);
 
   const PointList& points_;
   GridTime write_time_;
@@ -38,6 +41,8 @@ class EventSource {
   LogPosition closing_position_;
   /// By point: the time and state of its newest transition.
   std::map<std::size_t, std::pair<GridTime, bool>> alarm_transitions_;
+  /// Such a transition would hide all others until its date, and then be sent as a new one.
+  std::set<GridTime> misdated_times_;
 };
 
 }  // namespace zomara::iec104

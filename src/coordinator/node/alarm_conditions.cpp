@@ -20,7 +20,6 @@ using enum AlarmSeverity;
 constexpr Duration max_commit_gap = 5s;
 /// A shorter delay of a summary or a log record is normal.
 constexpr Duration alarm_delay = 2s;
-constexpr double capacity_alarm_share = 0.75;
 
 /// Returns the committed alarm `id`, unless it has cleared.
 const stored::AlarmRecord* find_active_record(const Observations& node, const std::string& id) {
@@ -119,8 +118,9 @@ void add_content_alarms(Now now, const Observations& node, std::vector<Alarm>& a
     const std::string cause =
         state.rollback.fleet_version() == 0
             ? "The store started from a backup, or without most of its disks."
-            : fmt::format("Relays held table version {}, which the store has lost.",
-                          state.rollback.fleet_version());
+            : fmt::format(
+                  "Relays or a coordinator held table version {}, which the store has lost.",
+                  state.rollback.fleet_version());
     alarms.push_back({rollback_alarm_id, critical,
                       cause + " Enter lost tags and settings again, then acknowledge this alarm."});
     if (node.replica.is_synchronized(now)) {

@@ -6,6 +6,8 @@
 #include <functional>
 #include <utility>
 
+#include "coordinator/tables/fleet_state.hpp"
+
 namespace zomara {
 namespace {
 
@@ -22,6 +24,7 @@ constexpr Duration merge_interval = 10s;
 /// A leader commits a change of a condition within this time.
 constexpr Duration max_commit_delay = 2s;
 constexpr std::size_t max_stored_feeder_count = 100;
+constexpr int max_transition_count = 16;
 
 std::string encode_bitmap(const std::vector<FeederId>& feeders) {
   std::vector<unsigned char> bytes(feeders.empty() ? 0 : to_index(feeders.back()) / CHAR_BIT + 1);
@@ -82,6 +85,39 @@ stored::AlarmRecord* find_record(stored::AlarmList& alarms, const std::string& i
   auto& entries = *alarms.mutable_entries();
   const auto match = std::ranges::find(entries, id, &stored::AlarmRecord::alarm_id);
   return match == entries.end() ? nullptr : &*match;
+}
+
+/// Until its date, a misdated record would take every new occurrence for its own.
+void rewind_record(GridTime now, stored::AlarmRecord& record) {
+  const auto rewind_time = [&](std::int64_t time_ns) {
+    return is_misdated(to_grid_time(time_ns), now) ? to_nanoseconds(now) : time_ns;
+  };
+  record.set_first_raised_ns(rewind_time(record.first_raised_ns()));
+  record.set_raised_ns(rewind_time(record.raised_ns()));
+  record.set_cleared_ns(rewind_time(record.cleared_ns()));
+}
+
+/// Adds to `record` the transitions that `committed` lacks, which are written at `now`.
+void add_transitions(GridTime now, const stored::AlarmList& committed,
+                     stored::AlarmRecord& record) {
+  const auto match =
+      std::ranges::find(committed.entries(), record.alarm_id(), &stored::AlarmRecord::alarm_id);
+  const stored::AlarmRecord& previous =
+      match != committed.entries().end() ? *match : stored::AlarmRecord::default_instance();
+  const auto add_transition = [&](std::int64_t time_ns, bool is_raised) {
+    stored::AlarmTransition& transition = *record.add_transitions();
+    transition.set_time_ns(time_ns);
+    transition.set_is_raised(is_raised);
+    transition.set_written_ns(to_nanoseconds(now));
+  };
+  if (record.raised_ns() != previous.raised_ns()) {
+    add_transition(record.raised_ns(), true);
+  }
+  if (record.cleared_ns() != 0 && record.cleared_ns() != previous.cleared_ns()) {
+    add_transition(std::max(record.cleared_ns(), record.raised_ns() + 1), false);
+  }
+  record.mutable_transitions()->DeleteSubrange(
+      0, std::max(record.transitions_size() - max_transition_count, 0));
 }
 
 }  // namespace
@@ -184,6 +220,11 @@ template <typename Predicate>
 AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& committed,
                                                     Predicate may_raise) const {
   Update update{committed};
+  for (stored::AlarmRecord& record : *update.alarms.mutable_entries()) {
+    if (evaluation_time_ != GridTime()) {
+      rewind_record(evaluation_time_, record);
+    }
+  }
   for (const Condition& condition : conditions_) {
     stored::AlarmRecord* record = find_record(update.alarms, condition.id);
     // It enters the history without an operator's acknowledgement, so it replaces no listed alarm.
@@ -233,7 +274,13 @@ AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& com
   return update;
 }
 
-void AlarmMonitor::Update::append_to(const stored::AlarmList& committed, WriteBatch& batch) const {
+void AlarmMonitor::Update::append_to(GridTime now, const stored::AlarmList& committed,
+                                     WriteBatch& batch) {
+  for (stored::AlarmList* list : {&alarms, &replaced}) {
+    for (stored::AlarmRecord& record : *list->mutable_entries()) {
+      add_transitions(now, committed, record);
+    }
+  }
   if (std::string bytes = alarms.SerializeAsString(); bytes != committed.SerializeAsString()) {
     batch.push_back({Stream::alarms, std::move(bytes)});
   }
@@ -271,8 +318,10 @@ std::vector<Alarm> AlarmMonitor::rank_alarms(const stored::AlarmList& committed)
   return alarms;
 }
 
-void AlarmMonitor::prepare_write(const stored::AlarmList& committed, WriteBatch& batch) const {
-  merge_conditions(committed, std::mem_fn(&Condition::is_recordable)).append_to(committed, batch);
+void AlarmMonitor::prepare_write(GridTime now, const stored::AlarmList& committed,
+                                 WriteBatch& batch) const {
+  merge_conditions(committed, std::mem_fn(&Condition::is_recordable))
+      .append_to(now, committed, batch);
 }
 
 std::optional<std::string> AlarmMonitor::acknowledge_alarm(GridTime now, const std::string& id,
@@ -288,7 +337,7 @@ std::optional<std::string> AlarmMonitor::acknowledge_alarm(GridTime now, const s
   }
   record->set_acknowledged_by(operator_name);
   record->set_acknowledged_ns(to_nanoseconds(now));
-  update.append_to(committed, batch);
+  update.append_to(now, committed, batch);
   return record->message();
 }
 

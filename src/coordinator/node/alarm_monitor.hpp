@@ -42,7 +42,7 @@ class AlarmMonitor {
   std::vector<Alarm> rank_alarms(const stored::AlarmList& committed) const;
 
   /// Adds to `batch` the records, if any, that bring `committed` up to date.
-  void prepare_write(const stored::AlarmList& committed, WriteBatch& batch) const;
+  void prepare_write(GridTime now, const stored::AlarmList& committed, WriteBatch& batch) const;
 
   /// Adds the acknowledgement to `batch` and returns the alarm's message. Returns nothing unless
   /// `rank_alarms` lists `id`.
@@ -66,7 +66,7 @@ class AlarmMonitor {
     stored::AlarmList alarms;
     stored::AlarmList replaced;  ///< The occurrences that move to the history.
 
-    void append_to(const stored::AlarmList& committed, WriteBatch& batch) const;
+    void append_to(GridTime now, const stored::AlarmList& committed, WriteBatch& batch);
   };
 
   template <typename Predicate>

@@ -13,6 +13,9 @@ namespace {
 
 constexpr char unknown_island = '\xff';
 
+/// As in `SwitchingContext::rocof_hz_per_s`.
+constexpr Duration rocof_window = 500ms;
+
 bool is_valid_status(const wire::BusStatus& status, GridTime now) {
   const auto is_valid_time = [now](std::int64_t ns) {
     return ns == 0 || is_valid_timestamp(ns, now);
@@ -53,13 +56,27 @@ bool BusMonitor::add_summary(GridTime now, std::uint32_t concentrator,
     bus.voltage_time = std::max(bus.voltage_time, to_grid_time(status.voltage_ns()));
     bus.dead_time = std::max(bus.dead_time, to_grid_time(status.dead_ns()));
     bus.last_excursion = std::max(bus.last_excursion, to_grid_time(status.excursion_ns()));
-    if (FrequencyReading& reading = bus.readings[concentrator];
-        status.steady_since_ns() != 0 && sent_time > reading.sent_time) {
-      reading = {sent_time, to_grid_time(status.steady_since_ns()), status.frequency_hz(),
-                 status.is_unconfirmed()};
+    if (status.steady_since_ns() != 0) {
+      add_reading({sent_time, to_grid_time(status.steady_since_ns()), status.frequency_hz(),
+                   status.is_unconfirmed()},
+                  bus.readings[concentrator]);
     }
   }
   return true;
+}
+
+void BusMonitor::add_reading(FrequencyReading reading, std::vector<FrequencyReading>& readings) {
+  if (!readings.empty() && reading.sent_time <= readings.back().sent_time) {
+    return;
+  }
+  while (readings.size() > 1 && reading.sent_time - readings[1].sent_time >= rocof_window) {
+    readings.erase(readings.begin());
+  }
+  if (!readings.empty()) {
+    reading.rocof_hz_per_s = (reading.frequency_hz - readings.front().frequency_hz) /
+                             to_seconds(reading.sent_time - readings.front().sent_time);
+  }
+  readings.push_back(reading);
 }
 
 BusSupply BusMonitor::get_supply(GridTime now, BusId bus) const {
@@ -89,7 +106,8 @@ std::vector<BusMonitor::FrequencyReading> BusMonitor::list_readings(GridTime now
     // Two concentrators serve each substation, so a gap in the samples of one hides nothing.
     FrequencyReading newest;
     GridTime steady_since = GridTime::max();
-    for (const auto& [concentrator, reading] : buses_[to_index(bus)].readings) {
+    for (const auto& [concentrator, history] : buses_[to_index(bus)].readings) {
+      const FrequencyReading& reading = history.back();
       if (now - reading.sent_time <= SteadyMonitor::max_sample_gap &&
           reading.is_unconfirmed == is_unconfirmed) {
         steady_since = std::min(steady_since, reading.steady_since);
@@ -119,6 +137,7 @@ void BusMonitor::describe_frequency(GridTime now, GridIsland& island) const {
   for (const FrequencyReading& reading : readings) {
     steady_times.push_back(reading.steady_since);
     island.frequency_hz += reading.frequency_hz / static_cast<double>(readings.size());
+    island.rocof_hz_per_s += reading.rocof_hz_per_s / static_cast<double>(readings.size());
     // A relay does not tell an excursion from its own start.
     island.last_excursion =
         std::max(island.last_excursion, reading.is_unconfirmed ? reading.steady_since : GridTime());

@@ -45,6 +45,7 @@ class BusMonitor {
     GridTime steady_since;
     float frequency_hz = 0;
     bool is_unconfirmed = false;
+    double rocof_hz_per_s = 0;
   };
 
   struct BusState {
@@ -52,13 +53,17 @@ class BusMonitor {
     GridTime dead_time;
     GridTime inferred_dead_time;
     GridTime last_excursion;
-    std::map<std::uint32_t, FrequencyReading> readings;  ///< By concentrator.
+    /// By concentrator, oldest first. They span the window of the RoCoF, and none is empty.
+    std::map<std::uint32_t, std::vector<FrequencyReading>> readings;
   };
 
   struct Division {
     GridTime sent_time;
     std::string bus_islands;
   };
+
+  /// Appends `reading` with its RoCoF, unless `readings` has a newer one.
+  static void add_reading(FrequencyReading reading, std::vector<FrequencyReading>& readings);
 
   /// Returns the current readings of `buses` that have this `is_unconfirmed`.
   std::vector<FrequencyReading> list_readings(GridTime now, const std::vector<BusId>& buses,

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "common/core/time_format.hpp"
 #include "common/protocol/log_limits.hpp"
 #include "coordinator/state/incidents.hpp"
 
@@ -14,6 +15,22 @@ namespace {
 constexpr std::size_t max_record_count = 10'000;
 /// About 900 kB, which fits into one transaction.
 constexpr std::size_t max_archived_outage_count = 20'000;
+
+/// The store also keeps the cursor of a master that has been removed.
+constexpr Duration max_master_absence = 30 * 24h;
+
+/// Returns the cursor of the IEC 104 master that is furthest behind, or null if none limits a trim.
+/// A full log would refuse new openings, so it is trimmed regardless.
+const wire::EventCursor* find_limiting_cursor(const StoreMirror& mirror, GridTime now) {
+  const wire::EventCursor* oldest = nullptr;
+  for (const wire::EventCursor& cursor : mirror.get_head().event_cursors()) {
+    if (now - to_grid_time(cursor.write_ns()) < max_master_absence &&
+        (oldest == nullptr || cursor.write_ns() < oldest->write_ns())) {
+      oldest = &cursor;
+    }
+  }
+  return get_used_capacity_share(mirror.get_state()) < capacity_alarm_share ? oldest : nullptr;
+}
 
 std::size_t count_audit_entries_before(const CommittedState& state, GridTime time) {
   // An archive that was read while a request was pending lacks its entry.
@@ -47,21 +64,34 @@ double get_used_capacity_share(const CommittedState& state) {
                   static_cast<double>(state.audit_size_bytes) / max_audit_size_bytes);
 }
 
-TrimPlan plan_trim(const TrimCommand& command, const CommittedState& state, const FleetState& fleet,
+TrimPlan plan_trim(const TrimCommand& command, const StoreMirror& mirror, const FleetState& fleet,
                    GridTime now) {
   if (command.before > now - min_trim_age) {
     return {"invalid_request",
             fmt::format("before_s must be at least {:g} s in the past.", to_seconds(min_trim_age))};
   }
+  const CommittedState& state = mirror.get_state();
+  const wire::EventCursor* cursor = find_limiting_cursor(mirror, now);
+  const GridTime delivered_time =
+      cursor != nullptr ? to_grid_time(cursor->write_ns()) - max_clock_skew : GridTime::max();
   // Both logs are trimmed to one time, so that few entries wait for their counterparts.
-  const GridTime before = std::min(
-      {command.before, state.log.get_time_limit(max_record_count, max_archived_outage_count),
-       state.closings.get_time_limit(max_record_count, max_log_entry_count)});
+  const GridTime before =
+      std::min({command.before, delivered_time,
+                state.log.get_time_limit(max_record_count, max_archived_outage_count),
+                state.closings.get_time_limit(max_record_count, max_log_entry_count)});
   const std::size_t batch_count = state.log.count_batches_before(before);
   const std::size_t audit_count =
       std::min(count_audit_entries_before(state, command.before), max_record_count);
   const std::size_t closing_batch_count = state.closings.count_batches_before(before);
   if (batch_count + closing_batch_count + audit_count == 0) {
+    if (cursor != nullptr && state.log.count_batches_before(command.before) +
+                                     state.closings.count_batches_before(command.before) >
+                                 0) {
+      return {"events_undelivered",
+              fmt::format("The IEC 104 master {} has not acknowledged the events since {}, so "
+                          "they stay in the store.",
+                          cursor->master(), format_utc(to_grid_time(cursor->write_ns())))};
+    }
     return {"nothing_to_trim", "No log batch or audit entry is that old."};
   }
   // A restore needs the cause and the load of an opening that may not have been undone, and a

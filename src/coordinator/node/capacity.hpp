@@ -15,6 +15,8 @@ inline constexpr std::size_t max_log_entry_count = 200'000;
 /// Further commands are refused, except a trim, an abort, a new tag and a manual shed.
 inline constexpr std::size_t max_audit_size_bytes = 16'000'000;
 
+inline constexpr double capacity_alarm_share = 0.75;
+
 /// Returns the larger of the two shares of capacity in use.
 double get_used_capacity_share(const CommittedState& state);
 
@@ -25,7 +27,7 @@ struct TrimPlan {
   std::size_t audit_entry_count = 0;  ///< To delete with the command's own audit entry.
 };
 
-TrimPlan plan_trim(const TrimCommand& command, const CommittedState& state, const FleetState& fleet,
+TrimPlan plan_trim(const TrimCommand& command, const StoreMirror& mirror, const FleetState& fleet,
                    GridTime now);
 
 }  // namespace zomara

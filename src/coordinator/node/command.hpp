@@ -72,8 +72,9 @@ struct OperatorCommand {
       action;
   /// When the client first sent it. Without one, it counts as issued when it is executed.
   std::optional<GridTime> issue_time;
-  std::string note;             ///< The reason for a change.
-  bool needs_approval = false;  ///< The change is stored as a proposal.
+  std::string note;              ///< The reason for a change.
+  bool needs_approval = false;   ///< The change is stored as a proposal.
+  std::string operator_subject;  ///< As in `Account`.
 };
 
 enum class CommandStatus : std::uint8_t {

@@ -204,6 +204,7 @@ stored::AuditEntry describe_command(const Grid& grid, const OperatorCommand& com
   stored::AuditEntry entry;
   entry.set_request_id(command.request_id);
   entry.set_operator_name(command.operator_name);
+  entry.set_operator_subject(command.operator_subject);
   entry.set_time_ns(to_nanoseconds(now));
   entry.set_issued_ns(to_nanoseconds(std::min(command.issue_time.value_or(now), now)));
   entry.set_kind(description.kind);

@@ -101,9 +101,9 @@ struct ActionVisitor {
                               proposed.description()));
       return visitor.change_settings(settings);
     }
-    if (proposed.operator_name() == operator_name) {
+    if (is_same_person(proposed, effect.outcome)) {
       return set_outcome(effect.outcome, "own_proposal",
-                         "Another account must approve this proposal.");
+                         "Another person must approve this proposal.");
     }
     std::visit(visitor, decode_proposal(*proposal));
     if (!effect.outcome.is_accepted()) {
@@ -176,7 +176,7 @@ struct ActionVisitor {
   }
 
   void operator()(const TrimCommand& command) const {
-    TrimPlan plan = plan_trim(command, node.get_state(), node.fleet, now);
+    TrimPlan plan = plan_trim(command, node.replica.get_mirror(), node.fleet, now);
     set_outcome(effect.outcome, plan.refusal_reason, plan.message);
     effect.records = std::move(plan.log_records);
     effect.trimmed_audit_count = plan.audit_entry_count;

@@ -89,6 +89,25 @@ struct Coordinator::Implementation {
     node.alarms.remove_cleared(to_grid_time(node.replica.get_mirror().get_head().submitted_ns()));
   }
 
+  /// The next leader may have missed the writes that the store has lost.
+  void report_lost_version(Outbox& outbox) const {
+    const std::uint64_t version = node.replica.get_mirror().get_lost_version();
+    if (!node.get_state().is_unrecorded_loss(version)) {
+      return;
+    }
+    const auto message = std::make_shared<wire::Message>();
+    message->set_lost_table_version(version);
+    send_to_peers(message, outbox);
+  }
+
+  void send_to_peers(const std::shared_ptr<const wire::Message>& message, Outbox& outbox) const {
+    for (std::uint32_t index = 0; index < node.config.server_counts.coordinator_count; ++index) {
+      if (index != node.config.index) {
+        outbox.push_back({{Role::coordinator, index}, message});
+      }
+    }
+  }
+
   bool add_log_records(GridTime now, const wire::LogAppend& append) {
     bool is_valid = true;
     for (const wire::LogRecord& record : append.records()) {
@@ -122,6 +141,10 @@ struct Coordinator::Implementation {
         node.replica.propose_event_cursor(message.event_cursor());
       }
       return is_valid;
+    }
+    if (sender.role == Role::coordinator && message.has_lost_table_version()) {
+      node.peer_lost_version = std::max(node.peer_lost_version, message.lost_table_version());
+      return true;
     }
     if (sender.role == Role::plant || sender.role == Role::coordinator) {
       return node.add_telemetry_part(now.grid, message.unit_telemetry());
@@ -196,6 +219,7 @@ void Coordinator::handle_timer(Now now, CoordinatorOutput& output) {
   if (std::exchange(implementation_->online_units, online_units) != online_units ||
       implementation_->node.alarms.is_evaluation_due(now.grid)) {
     implementation_->evaluate_alarms(now);
+    implementation_->report_lost_version(output.messages);
   }
   implementation_->advance_protocol(now, output);
 }
@@ -283,11 +307,7 @@ void Coordinator::advance_event_cursor(const std::string& master, GridTime write
   message->mutable_event_cursor()->set_master(master);
   message->mutable_event_cursor()->set_write_ns(to_nanoseconds(write_time));
   implementation_->node.replica.propose_event_cursor(message->event_cursor());
-  for (std::uint32_t index = 0; index < get_config().server_counts.coordinator_count; ++index) {
-    if (index != get_config().index) {
-      output.messages.push_back({{Role::coordinator, index}, message});
-    }
-  }
+  implementation_->send_to_peers(message, output.messages);
 }
 
 void Coordinator::propose_webhook_progress(stored::WebhookProgress progress) {

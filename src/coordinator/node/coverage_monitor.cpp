@@ -121,6 +121,26 @@ CoverageInputs read_coverage_inputs(const Grid& grid, const CommittedState& stat
   return inputs;
 }
 
+bool has_unmodelled_split(const Grid& grid, const IslandMap& islands, const CommittedState& state) {
+  if (!islands.is_divided()) {
+    return false;
+  }
+  // An area with no voltage that is not isolated may only have failed inputs.
+  const auto is_confirmed = [&](BusId bus) {
+    return !islands.is_dead(bus) || islands.get_island(bus).is_isolated;
+  };
+  const LineIndexes open_lines = list_out_of_service_lines(grid, state.settings);
+  for (std::uint32_t index = 0; index < grid.lines.size(); ++index) {
+    if (const Line& line = grid.lines[index];
+        islands.get_index(line.from_bus) != islands.get_index(line.to_bus) &&
+        is_confirmed(line.from_bus) && is_confirmed(line.to_bus) &&
+        !std::ranges::binary_search(open_lines, index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::shared_ptr<const CoverageResults> run_coverage_job(const Grid& grid,
                                                         const SystemOptions& options,
                                                         const CoverageJob& job) {

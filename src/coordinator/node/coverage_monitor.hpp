@@ -2,11 +2,16 @@
 
 #include "coordinator/node/coverage.hpp"
 #include "coordinator/state/committed_state.hpp"
+#include "coordinator/switching/island_map.hpp"
 
 namespace zomara {
 
 /// The state in the newest committed table, which must exist, with `ranking`.
 CoverageInputs read_coverage_inputs(const Grid& grid, const CommittedState& state, Ranking ranking);
+
+/// Whether a line between two of `islands` is in service in `state`, so that a simulation would
+/// have it closed. That is so after a split that only the concentrators have found.
+bool has_unmodelled_split(const Grid& grid, const IslandMap& islands, const CommittedState& state);
 
 /// The newest simulation of each contingency. Immutable.
 struct CoverageResults;

@@ -5,6 +5,7 @@
 #include "common/protocol/meter_reading.hpp"
 #include "coordinator/node/incident_trace.hpp"
 #include "coordinator/state/incidents.hpp"
+#include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
 namespace {
@@ -38,7 +39,21 @@ GridTime get_last_trigger(const stored::Incident& incident) {
 
 }  // namespace
 
+/// Misdated incidents are omitted. They would hide every incident until their date.
+std::int64_t IncidentRecorder::get_committed_end_ns() const {
+  std::int64_t end_ns = 0;
+  for (const stored::Incident& incident : state_.incidents) {
+    end_ns = is_misdated_incident(incident) ? end_ns : std::max(end_ns, incident.end_ns());
+  }
+  return end_ns;
+}
+
+bool IncidentRecorder::is_misdated_incident(const stored::Incident& incident) const {
+  return is_misdated(to_grid_time(incident.onset_ns()), now_);
+}
+
 void IncidentRecorder::advance_time(GridTime now) {
+  now_ = now;
   add_openings(now);
   if (!state_.tables.rows.empty() && !std::exchange(has_read_table_, true)) {
     add_losses_before_start(now);
@@ -61,6 +76,7 @@ void IncidentRecorder::add_losses_before_start(GridTime now) {
 }
 
 void IncidentRecorder::follow_measurements(GridTime now) {
+  now_ = now;
   if (const std::optional<GridTime> excursion = frequency_.get_last_excursion()) {
     add_trigger(now, *excursion);
   }
@@ -82,7 +98,8 @@ void IncidentRecorder::follow_measurements(GridTime now) {
 
 void IncidentRecorder::add_trigger(GridTime now, GridTime time) {
   const std::int64_t time_ns = to_nanoseconds(time);
-  if (time_ns <= std::max(get_newest(finished_).end_ns(), get_newest(state_.incidents).end_ns()) ||
+  if (is_misdated(time, now) ||
+      time_ns <= std::max(get_newest(finished_).end_ns(), get_committed_end_ns()) ||
       (current_ && time < to_grid_time(current_->end_ns()) - max_duration)) {
     return;
   }
@@ -235,8 +252,9 @@ stored::Incident IncidentRecorder::complete_record(stored::Incident incident) co
 
 /// True if the store has neither ended nor passed over `incident`.
 bool IncidentRecorder::is_uncommitted(const stored::Incident& incident) const {
-  return get_last_trigger(incident) > to_grid_time(get_newest(state_.incidents).end_ns()) &&
-         incident.end_ns() >= state_.open_incident.onset_ns();
+  return get_last_trigger(incident) > to_grid_time(get_committed_end_ns()) &&
+         (incident.end_ns() >= state_.open_incident.onset_ns() ||
+          is_misdated_incident(state_.open_incident));
 }
 
 std::vector<const stored::Incident*> IncidentRecorder::list_unfinished_incidents() const {
@@ -269,6 +287,12 @@ void IncidentRecorder::prepare_write(GridTime now, WriteBatch& batch) {
   if (now < next_write_time_) {
     return;
   }
+  now_ = now;
+  if (is_misdated_incident(state_.open_incident)) {
+    batch.push_back({Stream::incident, state_.open_incident.SerializeAsString()});
+    batch.push_back({Stream::open_incident, ""});
+    return;
+  }
   std::optional<stored::Incident> incident = find_uncommitted();
   if (const stored::Incident& open = state_.open_incident; open.id() != 0) {
     if (incident && incident->onset_ns() <= open.end_ns()) {
@@ -281,9 +305,8 @@ void IncidentRecorder::prepare_write(GridTime now, WriteBatch& batch) {
   if (!incident) {
     return;
   }
-  const stored::Incident& previous = get_newest(state_.incidents);
-  incident->set_id(previous.id() + 1);
-  incident->set_onset_ns(std::max(incident->onset_ns(), previous.end_ns() + 1));
+  incident->set_id(get_newest(state_.incidents).id() + 1);
+  incident->set_onset_ns(std::max(incident->onset_ns(), get_committed_end_ns() + 1));
   const bool is_current = current_ && current_->onset_ns() <= incident->end_ns();
   if (is_current || now <= to_grid_time(incident->end_ns()) + trace_delay) {
     const Duration age = std::min(now - to_grid_time(incident->onset_ns()), max_duration);

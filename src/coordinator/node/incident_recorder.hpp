@@ -45,6 +45,8 @@ class IncidentRecorder {
   std::vector<const stored::Incident*> list_unfinished_incidents() const;
 
  private:
+  std::int64_t get_committed_end_ns() const;
+  bool is_misdated_incident(const stored::Incident& incident) const;
   void add_trigger(GridTime now, GridTime time);
   void add_openings(GridTime now);
   const UnitState& find_scan_before_trip(std::size_t unit) const;
@@ -69,6 +71,7 @@ class IncidentRecorder {
   std::deque<UnitState> earlier_scans_;  ///< Those before `previous_units_`, newest first.
   std::size_t next_log_index_ = 0;
   GridTime next_write_time_;
+  GridTime now_;
 };
 
 }  // namespace zomara

@@ -4,6 +4,7 @@
 
 #include "common/protocol/routing.hpp"
 #include "coordinator/node/command_executor.hpp"
+#include "coordinator/node/switching_rewind.hpp"
 #include "coordinator/switching/switching.hpp"
 #include "coordinator/tables/stored_inertia.hpp"
 
@@ -58,23 +59,6 @@ void add_open_lines(GridTime now, const Observations& node, WriteBatch& batch) {
     *settings.mutable_open_lines() = get_line_names(grid, open_lines);
     batch.push_back({Stream::settings, settings.SerializeAsString()});
   }
-}
-
-/// A leader whose clock was ahead dated these, so they would cover every incident until that date.
-/// Returns true if `state` had any.
-bool discard_future_confirmations(GridTime now, wire::SwitchingState& state) {
-  const std::int64_t limit_ns = to_nanoseconds(now + max_clock_skew);
-  auto& checks = *state.mutable_field_checks();
-  const auto discarded =
-      std::remove_if(checks.begin(), checks.end(),
-                     [&](const wire::FieldCheck& check) { return check.checked_ns() > limit_ns; });
-  const bool has_future_check = discarded != checks.end();
-  checks.erase(discarded, checks.end());
-  if (state.log_confirmed_ns() > limit_ns) {
-    state.clear_log_confirmed_ns();
-    return true;
-  }
-  return has_future_check;
 }
 
 /// Adds the records that can wait for a write that is due anyway.
@@ -152,7 +136,7 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
   switching_step_time_ = now;
   add_open_lines(now, node_, batch);
   if (wire::SwitchingState state = node_.switching;
-      discard_future_confirmations(now, state) || is_switching_active(state)) {
+      rewind_switching_state(now, state) || is_switching_active(state)) {
     const std::vector<SwitchingResult> answers =
         advance_switching(node_.make_switching_context(now), state);
     if (std::string bytes = serialize_switching_state(std::move(state));
@@ -161,7 +145,7 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
     }
     resolve_pending_requests(node_.get_state().pending_requests, answers, now, batch);
   }
-  node_.alarms.prepare_write(node_.get_state().alarms, batch);
+  node_.alarms.prepare_write(now, node_.get_state().alarms, batch);
   return batch;
 }
 
@@ -172,6 +156,11 @@ void Leader::send_switch_orders(Now now, Outbox& outbox) {
     return;
   }
   switch_order_time_ = now.grid;
+  if (std::ranges::any_of(node_.switching.orders(), [&](const wire::BreakerOrder& order) {
+        return is_misdated(to_grid_time(order.started_ns()), now.grid);
+      })) {
+    return;  // `rewind_switching_state` is about to withdraw it.
+  }
   const CoordinatorConfig& config = node_.config;
   const Grid& grid = *config.grid;
   for (const wire::SwitchOrder& order :

@@ -28,8 +28,9 @@ bool has_missed_table(const FeederStatus& status, const stored::TableRecord* tab
 }
 
 /// Adds the committed record of the last opening of `feeder` to `context`.
-void add_last_opening(FeederId feeder, const FeederStatus& status, const CommittedState& state,
+void add_last_opening(FeederId feeder, const FleetState& fleet, const CommittedState& state,
                       SwitchingContext& context) {
+  const FeederStatus& status = fleet[feeder];
   const EventLog& log = state.log;
   SwitchingFeeder& result = context.feeders[to_index(feeder)];
   result.is_logged = log.is_complete(feeder, status.breaker.operation_count);
@@ -42,6 +43,8 @@ void add_last_opening(FeederId feeder, const FeederStatus& status, const Committ
     } else if (entry->record.has_command_ns()) {
       result.opening_time = to_grid_time(entry->record.command_ns()) + max_opening_delay;
     }
+    result.is_opening_timed &= !is_misdated(result.opening_time, context.now);
+    result.opening_time = fleet.bound_event_time(result.opening_time, context.now);
     if (status.breaker.is_open) {
       result.load_mw =
           find_opening_load(state.tables, *entry).value_or(OpeningLoad{status.load_mw}).mw;
@@ -90,7 +93,7 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
         (status.alarms & wire::RELAY_ALARM_BREAKER_UNOBSERVED) != 0;
     context.feeders.back().is_dead = context.islands.is_dead((*context.grid)[feeder].bus);
     if (status.breaker.operation_count > 0) {
-      add_last_opening(feeder, status, state, context);
+      add_last_opening(feeder, fleet, state, context);
     }
   }
   for (const RankedFeeder& entry : state.tables.get_current_ranking(context.now)) {
@@ -115,14 +118,15 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
 }
 
 /// A trip can leave frequency steady, and open only feeders of unreachable substations.
-void add_unit_trips(const stored::Incident& incident, SwitchingContext& context) {
+void add_unit_trips(const stored::Incident& incident, const FleetState& fleet,
+                    SwitchingContext& context) {
   for (const stored::UnitLoss& loss : incident.losses()) {
-    context.last_incident =
-        std::max(context.last_incident, std::optional(to_grid_time(loss.reported_ns())));
-    context.last_unit_trip = std::max(context.last_unit_trip, to_grid_time(loss.reported_ns()));
+    const GridTime time = fleet.bound_event_time(to_grid_time(loss.reported_ns()), context.now);
+    context.last_incident = std::max(context.last_incident, std::optional(time));
+    context.last_unit_trip = std::max(context.last_unit_trip, time);
     IslandMap& map = context.islands;
     GridIsland& island = map.islands[map.get_index(context.grid->units.at(loss.unit()).bus)];
-    island.last_unit_trip = std::max(island.last_unit_trip, to_grid_time(loss.reported_ns()));
+    island.last_unit_trip = std::max(island.last_unit_trip, time);
   }
 }
 
@@ -378,8 +382,10 @@ std::optional<CoverageInputs> Observations::find_coverage_inputs(GridTime now) c
   if (get_state().tables.rows.empty()) {
     return std::nullopt;
   }
-  return read_coverage_inputs(*config.grid, get_state(),
-                              get_state().tables.get_current_ranking(now));
+  CoverageInputs inputs =
+      read_coverage_inputs(*config.grid, get_state(), get_state().tables.get_current_ranking(now));
+  inputs.is_split |= has_unmodelled_split(*config.grid, get_islands(now), get_state());
+  return inputs;
 }
 
 IslandMap Observations::get_islands(GridTime now) const {
@@ -409,9 +415,9 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.islands = get_islands(now);
   add_feeders(fleet, get_state(), context);
   for (const stored::Incident* incident : list_stored_incidents(get_state())) {
-    add_unit_trips(*incident, context);
+    add_unit_trips(*incident, fleet, context);
   }
-  add_unit_trips(incidents.get_current_incident().value_or(stored::Incident()), context);
+  add_unit_trips(incidents.get_current_incident().value_or(stored::Incident()), fleet, context);
   attribute_openings(switching, context);
   context.telemetry_time = units.get_state().measured_time;
   context.max_telemetry_age = units.get_max_age();

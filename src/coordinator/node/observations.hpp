@@ -100,6 +100,8 @@ struct Observations {
   TripRecorder trips;
   std::optional<TripMeasurement> trip_measurement;          ///< The newest.
   std::optional<stored::WebhookProgress> webhook_progress;  ///< For the next write.
+  /// The highest `StoreMirror::get_lost_version` that another coordinator has reported.
+  std::uint64_t peer_lost_version = 0;
   ServerMonitor servers;
   AlarmMonitor alarms;
   CoordinatorCounters counters;

@@ -1,5 +1,7 @@
 #include "coordinator/node/proposals.hpp"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "coordinator/switching/repeated_field.hpp"
 
 namespace zomara {
@@ -87,6 +89,13 @@ void remove_proposals(GridTime now, stored::Settings& settings, std::uint64_t id
   erase_elements_if(*settings.mutable_proposals(), [&](const stored::Proposal& proposal) {
     return proposal.id() == id || get_expiry_time(proposal) <= now;
   });
+}
+
+bool is_same_person(const stored::AuditEntry& first, const stored::AuditEntry& second) {
+  // The provider's subject survives a change of name. A local account has only its name.
+  return !first.operator_subject().empty() && !second.operator_subject().empty()
+             ? first.operator_subject() == second.operator_subject()
+             : boost::algorithm::iequals(first.operator_name(), second.operator_name());
 }
 
 bool have_same_old_values(const stored::AuditEntry& first, const stored::AuditEntry& second) {

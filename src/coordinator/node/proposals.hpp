@@ -31,4 +31,7 @@ void remove_proposals(GridTime now, stored::Settings& settings, std::uint64_t id
 /// True if both entries change the same settings of the same feeders from the same values.
 bool have_same_old_values(const stored::AuditEntry& first, const stored::AuditEntry& second);
 
+/// Returns true if one person sent the commands of both entries.
+bool is_same_person(const stored::AuditEntry& first, const stored::AuditEntry& second);
+
 }  // namespace zomara

@@ -1,18 +1,13 @@
 #include "coordinator/node/table_rewind.hpp"
 
 #include "common/protocol/table_limits.hpp"
+#include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
-namespace {
-
-/// A table that is less far ahead delays the next by no more than a server's failure may.
-constexpr Duration max_table_lead = 4s;
-
-}  // namespace
 
 bool rewind_future_tables(const TableArchive& tables, GridTime now, WriteBatch& batch) {
   if (tables.rows.empty() ||
-      to_grid_time(tables.rows.back().header().planned_ns()) <= now + max_table_lead) {
+      !is_misdated(to_grid_time(tables.rows.back().header().planned_ns()), now)) {
     return false;
   }
   stored::TableRows table = tables.rows.back();

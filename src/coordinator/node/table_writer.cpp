@@ -76,6 +76,7 @@ std::uint64_t get_next_version(const TableArchive& tables, GridTime now) {
 }  // namespace
 
 /// Relays hold only committed versions. One relay may be faulty, so a rollback needs two.
+/// One coordinator's copy of the store suffices.
 std::uint64_t TableWriter::choose_version(GridTime now, WriteBatch& batch) {
   const CommittedState& state = node_.get_state();
   const std::vector<FeederStatus>& feeders = node_.fleet.get_feeders();
@@ -84,23 +85,23 @@ std::uint64_t TableWriter::choose_version(GridTime now, WriteBatch& batch) {
       lost_versions_[index] = to_index(feeders[index].last_held_version);
     }
   }
-  std::vector<std::uint64_t> versions;
+  std::vector<std::uint64_t> versions(2);
   for (const auto& [index, version] : lost_versions_) {
-    if (version > std::max(state.rollback.acknowledged_version(), state.rollback.fleet_version())) {
-      versions.push_back(version);
-    }
-  }
-  const std::uint64_t next_version = get_next_version(state.tables, now);
-  if (versions.size() < 2) {
-    return next_version;
+    versions.push_back(version);
   }
   std::ranges::nth_element(versions, versions.begin() + 1, std::greater());
+  const std::uint64_t lost_version = std::max(
+      {versions[1], node_.replica.get_mirror().get_lost_version(), node_.peer_lost_version});
+  const std::uint64_t next_version = get_next_version(state.tables, now);
+  if (!state.is_unrecorded_loss(lost_version)) {
+    return next_version;
+  }
   lost_versions_.clear();
   stored::Rollback rollback = state.rollback;
   rollback.set_stored_version(state.tables.get_newest_version());
-  rollback.set_fleet_version(versions[1]);
+  rollback.set_fleet_version(lost_version);
   batch.push_back({Stream::rollback, rollback.SerializeAsString()});
-  return std::max(next_version, versions[1] + rollback_version_margin);
+  return std::max(next_version, lost_version + rollback_version_margin);
 }
 
 /// A row is valid only for the process whose report it echoes.

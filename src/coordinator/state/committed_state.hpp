@@ -33,6 +33,10 @@ struct CommittedState {
     return rollback.fleet_version() != 0 || loss_mark != rollback.acknowledged_mark();
   }
 
+  /// True unless `rollback` already accounts for the loss of the table `version`.
+  bool is_unrecorded_loss(std::uint64_t version) const {
+    return version > std::max(rollback.acknowledged_version(), rollback.fleet_version());
+  }
   /// Returns the record of `Stream::rollback` that ends `is_rolled_back()`.
   std::string make_rollback_acknowledgement(GridTime now) const;
 

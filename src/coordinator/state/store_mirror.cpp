@@ -161,7 +161,12 @@ void StoreMirror::apply_head(const std::optional<std::string>& bytes,
     is_rolled_back = is_rolled_back || head.streams(index).next() < next_indexes_[index];
   }
   if (is_rolled_back) {
+    // A new loss mark raises the alarm by itself.
+    const std::uint64_t lost_version =
+        loss_mark == state_.loss_mark ? state_.tables.get_newest_version() : 0;
+    const std::uint64_t previous_version = lost_version_;
     *this = StoreMirror(*grid_);
+    lost_version_ = std::max(previous_version, lost_version);
   }
   head_ = std::move(head);
   head_bytes_ = bytes;

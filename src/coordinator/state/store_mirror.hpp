@@ -61,6 +61,8 @@ class StoreMirror {
   const stored::Head& get_head() const { return head_; }
   const CommittedState& get_state() const { return state_; }
   CommittedState& get_state() { return state_; }
+  /// Returns the newest table version that this copy held when the store went back, or 0.
+  std::uint64_t get_lost_version() const { return lost_version_; }
   /// Why the store's content cannot be used, or empty.
   const std::string& get_error() const { return error_; }
 
@@ -81,6 +83,7 @@ class StoreMirror {
   std::array<std::size_t, stream_count> part_counts_{};
   std::array<std::string, stream_count> partial_records_;
   std::string error_;
+  std::uint64_t lost_version_ = 0;
 };
 
 }  // namespace zomara

@@ -17,6 +17,7 @@ SwitchingContext restrict_context(SwitchingContext context, std::size_t island_i
   context.kinetic_energy_mw_s = island.kinetic_energy_mw_s;
   context.governor_ramp_mw_per_s = island.governor_ramp_mw_per_s;
   context.frequency_hz = island.frequency_hz;
+  context.rocof_hz_per_s = island.rocof_hz_per_s;
   context.steady_since = island.is_dead ? context.now : island.steady_since;
   context.last_unit_trip = island.last_unit_trip;
   context.last_incident = std::max(island.last_excursion, island.last_unit_trip);

@@ -23,6 +23,7 @@ struct GridIsland {
   double kinetic_energy_mw_s = 0;
   double governor_ramp_mw_per_s = 0;
   double frequency_hz = 0;
+  double rocof_hz_per_s = 0;
   std::optional<GridTime> steady_since;
   GridTime last_excursion;
   GridTime last_unit_trip;

@@ -340,7 +340,7 @@ void plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState
   wire::SwitchingProgram& program = *state.mutable_manual_shed();
   const ShedProgress progress = get_progress(program, context, state);
   if (!progress.feeders.empty()) {
-    start_opening_step(program.id(), select_opening_step(progress.feeders, context), context,
+    start_opening_step(program.id(), select_opening_step(progress.feeders, context, state), context,
                        state);
   } else if (progress.candidates.empty() && progress.remaining_mw > min_remaining_mw) {
     apply_event(ProgramEvent::stop, program, state, "insufficient_load");

@@ -1,8 +1,11 @@
 #include "coordinator/switching/opening_steps.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include <fmt/core.h>
+
+#include "coordinator/switching/island_contexts.hpp"
 
 namespace zomara {
 namespace {
@@ -20,6 +23,40 @@ constexpr double rise_duration_s = 2;
 /// The share of the steady band's upper half that steps may use. The rest is for substations'
 /// swings and for changes of load.
 constexpr double usable_band_share = 0.75;
+
+/// The step in the island of `context`.
+std::vector<FeederId> select_island_step(std::vector<FeederId> feeders,
+                                         const SwitchingContext& context) {
+  std::erase_if(feeders,
+                [&](FeederId id) { return !context.steady_since || !context.has_feeder(id); });
+  const SystemOptions& options = context.options;
+  const double band_hz = options.steady_maximum_hz - options.nominal_hz;
+  const double expected_deviation_hz = context.frequency_hz - options.nominal_hz +
+                                       std::max(context.rocof_hz_per_s, 0.0) * rise_duration_s;
+  const double inertia_mw_s = 2 * context.kinetic_energy_mw_s;
+  const double band_mw = (usable_band_share * band_hz - expected_deviation_hz) * inertia_mw_s /
+                         options.nominal_hz / rise_duration_s;
+  const double limit_mw =
+      std::min(band_mw, max_step_share * sum_connected_load_mw(context.ranking, context));
+  // A part of the grid can have so little inertia M and governor ramp R that one feeder's swing,
+  // P / sqrt(M R), passes `maximum_hz`.
+  const double swing_mw = (options.maximum_hz - options.nominal_hz - expected_deviation_hz) /
+                          options.nominal_hz *
+                          std::sqrt(inertia_mw_s * context.governor_ramp_mw_per_s);
+  const bool is_near_nominal = expected_deviation_hz <= (1 - usable_band_share) * band_hz;
+  double step_mw = 0;
+  std::vector<FeederId> step;
+  for (const FeederId feeder : feeders) {
+    step_mw += context[feeder].load_mw;
+    const bool may_open_alone = step.empty() && is_near_nominal &&
+                                (!context.island_index || step_mw <= std::max(band_mw, swing_mw));
+    if (step_mw > limit_mw && !may_open_alone) {
+      break;
+    }
+    step.push_back(feeder);
+  }
+  return step;
+}
 
 }  // namespace
 
@@ -40,24 +77,12 @@ bool is_shed_permitted(FeederId id, const SwitchingContext& context) {
 }
 
 std::vector<FeederId> select_opening_step(const std::vector<FeederId>& feeders,
-                                          const SwitchingContext& context) {
-  const SystemOptions& options = context.options;
-  const double band_hz = options.steady_maximum_hz - options.nominal_hz;
-  const double expected_deviation_hz = context.frequency_hz - options.nominal_hz +
-                                       std::max(context.rocof_hz_per_s, 0.0) * rise_duration_s;
-  const double mw_per_hz = 2 * context.kinetic_energy_mw_s / options.nominal_hz / rise_duration_s;
-  const double limit_mw =
-      std::min((usable_band_share * band_hz - expected_deviation_hz) * mw_per_hz,
-               max_step_share * sum_connected_load_mw(context.ranking, context));
-  const bool is_near_nominal = expected_deviation_hz <= (1 - usable_band_share) * band_hz;
-  double step_mw = 0;
+                                          const SwitchingContext& context,
+                                          const wire::SwitchingState& state) {
+  IslandContexts islands(context, state);
   std::vector<FeederId> step;
-  for (const FeederId feeder : feeders) {
-    step_mw += context[feeder].load_mw;
-    if (step_mw > limit_mw && !(step.empty() && is_near_nominal)) {
-      break;
-    }
-    step.push_back(feeder);
+  for (const SwitchingContext* island : islands.list_contexts(feeders)) {
+    std::ranges::copy(select_island_step(feeders, *island), std::back_inserter(step));
   }
   return step;
 }
@@ -68,7 +93,16 @@ std::optional<ProgramWait> find_opening_wait(const std::vector<FeederId>& feeder
   if (!context.steady_since) {
     return ProgramWait{"no_frequency", "Waiting for a frequency measurement."};
   }
-  if (select_opening_step(feeders, context).empty()) {
+  if (select_opening_step(feeders, context, state).empty()) {
+    if (context.islands.is_divided() && !feeders.empty()) {
+      const GridIsland& island = context.islands.get_island((*context.grid)[feeders.front()].bus);
+      return ProgramWait{
+          "frequency",
+          fmt::format("Waiting for generation to follow in the island of {}: opening {} could "
+                      "raise its frequency too far from {:.3f} Hz.",
+                      (*context.grid)[island.buses.front()].name,
+                      (*context.grid)[feeders.front()].name, island.frequency_hz)};
+    }
     return ProgramWait{"frequency",
                        fmt::format("Waiting for generation to follow: the next step could raise "
                                    "frequency from {:.3f} to over {:g} Hz.",

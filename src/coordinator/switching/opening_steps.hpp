@@ -17,9 +17,11 @@ double sum_connected_load_mw(const std::vector<FeederId>& feeders, const Switchi
 bool is_shed_permitted(FeederId id, const SwitchingContext& context);
 
 /// Returns the longest prefix of `feeders` that the swing equation keeps inside the steady band. A
-/// feeder too large for that opens alone, once frequency is near nominal.
+/// feeder too large for that opens alone, once frequency is near nominal. While the grid is
+/// divided, each island has its own prefix.
 std::vector<FeederId> select_opening_step(const std::vector<FeederId>& feeders,
-                                          const SwitchingContext& context);
+                                          const SwitchingContext& context,
+                                          const wire::SwitchingState& state);
 
 /// Returns what keeps a step from opening the first of `feeders` now.
 std::optional<ProgramWait> find_opening_wait(const std::vector<FeederId>& feeders,

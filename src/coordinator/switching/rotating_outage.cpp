@@ -102,7 +102,7 @@ OutageStep select_openings(const std::vector<FeederId>& feeders, const OutagePro
   if (auto wait = find_opening_wait(feeders, context, state)) {
     return {std::move(wait)};
   }
-  return {.feeders = select_opening_step(feeders, context)};
+  return {.feeders = select_opening_step(feeders, context, state)};
 }
 
 /// Only the log shows that its order, and not a trip or a crew, opened the breaker.

@@ -29,6 +29,10 @@ inline bool is_valid_timestamp(std::int64_t time_ns, GridTime now) {
   return time_ns > 0 && time_ns <= to_nanoseconds(now + max_clock_skew);
 }
 
+/// True if a stored `time` is from a wrong clock, which has since been corrected. A record that is
+/// less far ahead delays the next table or command by no more than a server's failure may.
+inline bool is_misdated(GridTime time, GridTime now) { return time > now + 4s; }
+
 /// The newest data about one feeder. A time at the epoch means never.
 struct FeederStatus {
   GridTime report_time;
@@ -105,6 +109,12 @@ class FleetState {
   /// True once fresh summaries have arrived without a gap for long enough to cover every relay.
   /// Otherwise a missing report says nothing about the relay: this node may be the one cut off.
   bool is_current(GridTime now) const;
+
+  /// Returns the latest time at which a stored event can have happened. A misdated one precedes
+  /// this node's contact with the fleet, because messages pass only between equal clocks.
+  GridTime bound_event_time(GridTime time, GridTime now) const {
+    return !is_misdated(time, now) ? time : is_current(now) ? continuous_since_ : now;
+  }
 
   /// False on the minority side of a partition, where a breaker is unknown although its relay is
   /// healthy and other coordinators hear it.

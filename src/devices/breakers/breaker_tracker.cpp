@@ -215,12 +215,6 @@ void BreakerTracker::confirm_state(const BreakerState& fleet_state, bool is_save
   evidence_.movements.apply_event(MovementLedger::FleetStateReceived{fleet_state, is_saved});
 }
 
-void BreakerTracker::inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline) {
-  if (!is_confirmed()) {
-    counter_.inherit_baseline(counter_id, baseline);
-  }
-}
-
 CounterRecord BreakerTracker::get_record() const {
   CounterRecord record{.movement_count = evidence_.movements.get_count(),
                        .is_opening_explained = verdict_.is_explained(),
@@ -233,7 +227,6 @@ CounterRecord BreakerTracker::get_record() const {
 
 void BreakerTracker::mark_saved(const CounterRecord& record) {
   evidence_.movements.apply_event(MovementLedger::CountSaved{record.movement_count});
-  counter_.mark_saved(record);
 }
 
 BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) const {
@@ -249,8 +242,6 @@ BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) con
                                              std::min(sample_time, now));
   BreakerStatus status = evidence_.movements.get_status(sample_time, now);
   status.is_known = status.is_known && is_reading_current && !has_uncounted_opening;
-  // A successor that took this count as saved would not ask the leader for the counter's baseline.
-  status.is_saved = status.is_saved && (status.is_known || !counter_.has_unsaved_inheritance());
   return status;
 }
 

@@ -54,9 +54,12 @@ class BreakerTracker {
   /// tracker started, that record was old, and the count continues from `fleet_state`.
   /// `is_saved` is false for the state of a previous gateway that had not saved it.
   void confirm_state(const BreakerState& fleet_state, bool is_saved = true);
-  /// Takes another gateway's `baseline` of the register `counter_id`, if this one has none. Call it
-  /// before `confirm_state`.
-  void inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline);
+  /// As in `CounterFollower`. Call it before `confirm_state`.
+  void inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline) {
+    counter_.inherit_baseline(counter_id, baseline);
+  }
+  /// A count from the process bus confirms the state, and brings no baseline.
+  bool needs_leader_answer() const { return !is_confirmed() || counter_.needs_leader_baseline(); }
   bool is_confirmed() const { return evidence_.movements.is_confirmed(); }
 
   CounterRecord get_record() const;

@@ -1,6 +1,7 @@
 #include "devices/breakers/counter_follower.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "devices/breakers/breaker_timing.hpp"
 
@@ -23,19 +24,22 @@ bool matches_baseline(const std::optional<CounterBaseline>& baseline, std::uint1
 CounterFollower::CounterFollower(const CounterRecord& saved)
     : counter_id_(saved.counter_id),
       baseline_(saved.baseline),
-      previous_baseline_(saved.previous_baseline) {}
+      previous_baseline_(saved.previous_baseline),
+      needs_leader_baseline_(!saved.baseline) {}
 
 void CounterFollower::set_counter_id(std::uint32_t counter_id) {
   if (counter_id_ != 0 && counter_id_ != counter_id) {
     baseline_.reset();
+    needs_leader_baseline_ = true;
   }
   counter_id_ = counter_id;
 }
 
 void CounterFollower::inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline) {
-  if (!baseline_ && counter_id != 0 && counter_id == counter_id_) {
+  if (std::exchange(needs_leader_baseline_, false) && counter_id != 0 &&
+      counter_id == counter_id_) {
     baseline_ = baseline;
-    has_unsaved_inheritance_ = true;
+    baseline_time_ = {};
   }
 }
 

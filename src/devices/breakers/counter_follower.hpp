@@ -24,11 +24,11 @@ class CounterFollower {
 
   /// Discards a baseline that was read from another register than `counter_id`, which is not 0.
   void set_counter_id(std::uint32_t counter_id);
-  /// Takes another gateway's `baseline` of the register `counter_id`, if this one has none.
+  /// Whether it started with no baseline, and the leader has yet to answer. One that it has taken
+  /// meanwhile would omit the openings since the leader's.
+  bool needs_leader_baseline() const { return counter_id_ != 0 && needs_leader_baseline_; }
+  /// Takes the leader's answer: another gateway's `baseline` of the register `counter_id`, or 0.
   void inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline);
-  /// Whether that baseline is not yet on the disk.
-  bool has_unsaved_inheritance() const { return has_unsaved_inheritance_; }
-  void mark_saved(const CounterRecord& record) { has_unsaved_inheritance_ &= !record.baseline; }
 
   /// `evidence` has the position of `poll`, and the previous poll as its newest.
   Result apply_poll(const Poll& poll, const BreakerEvidence& evidence);
@@ -63,7 +63,7 @@ class CounterFollower {
   std::uint32_t counter_id_;
   std::optional<CounterBaseline> baseline_;
   std::optional<CounterBaseline> previous_baseline_;
-  bool has_unsaved_inheritance_ = false;
+  bool needs_leader_baseline_;
   GridTime baseline_time_;
   std::uint32_t baseline_interruption_count_ = 0;
   Continuity continuity_ = Continuity::continuous;

@@ -67,13 +67,15 @@ void BreakerBank::confirm_state(FeederId feeder, const BreakerState& fleet_state
 void BreakerBank::confirm_states(const wire::BreakerStates& response) {
   for (const wire::BreakerSummary& breaker : response.breakers()) {
     const FeederId feeder{breaker.feeder()};
-    const auto counter =
+    const auto match =
         std::ranges::find(response.counters(), breaker.feeder(), &wire::BreakerCounter::feeder);
-    if (counter != response.counters().end() && trackers_.contains(feeder)) {
+    const wire::BreakerCounter& counter =
+        match != response.counters().end() ? *match : wire::BreakerCounter::default_instance();
+    if (trackers_.contains(feeder)) {
       update_tracker(feeder, [&](BreakerTracker& tracker) {
         tracker.inherit_baseline(
-            counter->counter_id(),
-            {static_cast<std::uint16_t>(counter->baseline_counter()), counter->baseline_count()});
+            counter.counter_id(),
+            {static_cast<std::uint16_t>(counter.baseline_counter()), counter.baseline_count()});
       });
     }
     confirm_state(feeder, {breaker.operation_count(), breaker.is_open()});
@@ -84,7 +86,9 @@ std::vector<wire::BreakerCounter> BreakerBank::list_counters(GridTime now) const
   const std::scoped_lock lock(mutex_);
   std::vector<wire::BreakerCounter> counters;
   for (const auto& [feeder, tracker] : trackers_) {
-    if (const BreakerStatus status = tracker.get_status(now, now); status.is_saved) {
+    // An earlier report would replace the baseline that the leader has yet to send.
+    if (const BreakerStatus status = tracker.get_status(now, now);
+        status.is_saved && !tracker.needs_leader_answer()) {
       wire::BreakerCounter& counter = counters.emplace_back();
       counter.set_feeder(to_index(feeder));
       counter.set_operation_count(status.state.operation_count);
@@ -108,7 +112,7 @@ std::vector<FeederId> BreakerBank::list_unconfirmed_feeders() const {
   const std::scoped_lock lock(mutex_);
   std::vector<FeederId> feeders;
   for (const auto& [feeder, tracker] : trackers_) {
-    if (!tracker.is_confirmed()) {
+    if (tracker.needs_leader_answer()) {
       feeders.push_back(feeder);
     }
   }

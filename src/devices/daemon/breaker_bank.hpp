@@ -32,6 +32,7 @@ class BreakerBank {
   std::vector<wire::BreakerCounter> list_counters(GridTime now) const;
   /// Returns a copy.
   BreakerTracker get_tracker(FeederId feeder) const;
+  /// Returns the feeders for which `BreakerTracker::needs_leader_answer` holds.
   std::vector<FeederId> list_unconfirmed_feeders() const;
   /// Returns the cause if the last write failed, and otherwise an empty string.
   std::string get_disk_error() const;

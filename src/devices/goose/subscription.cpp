@@ -21,14 +21,15 @@ GridTime compute_expiry(const ReceivedMessage& received) {
                                             Subscription::max_time_allowed_to_live);
 }
 
-/// A device with no clock can send the same stNum and t after each start. It flags t, or begins at
-/// a fixed date, such as 1970 or 2000.
-bool has_valid_state_time(const ReceivedMessage& received) {
+/// Returns t, rounded down to a second, unless the device has no clock. Such a device can send the
+/// same stNum and t after each start. It flags t, or begins at a fixed date, such as 1970 or 2000.
+std::optional<GridTime> find_state_time(const ReceivedMessage& received) {
   constexpr std::uint64_t clock_fault_bits = 0x60;  // ClockFailure and ClockNotSynchronized.
   const std::uint64_t state_time = received.message.state_time;
-  return (state_time & clock_fault_bits) == 0 &&
-         received.time - GridTime(static_cast<std::int64_t>(state_time >> 32) * 1s) <
-             std::chrono::years(1);
+  const GridTime time(static_cast<std::int64_t>(state_time >> 32) * 1s);
+  return (state_time & clock_fault_bits) == 0 && received.time - time < std::chrono::years(1)
+             ? std::optional(time)
+             : std::nullopt;
 }
 
 }  // namespace
@@ -75,7 +76,11 @@ Subscription::Result Subscription::handle_message(const ReceivedMessage& receive
   const bool has_expired =
       !is_valid(received.time) && received.time - arrival_time_ > device_timeout;
   const bool continues_network = previous && position.continues_from(*previous);
-  const bool has_restarted = has_expired && continues_network && previous != position_;
+  // A restart follows the last accepted frame, so a state from before that frame is a recording.
+  const bool is_recording =
+      position_ && find_state_time(received).value_or(arrival_time_) + 1s < arrival_time_;
+  const bool has_restarted =
+      has_expired && continues_network && previous != position_ && !is_recording;
   // After a backward step of the publisher's clock, such a frame has the later time.
   const bool is_lagging = position_ && continues_network && !position.continues_from(*position_) &&
                           is_ahead(position_->state_number, position.state_number);
@@ -84,7 +89,7 @@ Subscription::Result Subscription::handle_message(const ReceivedMessage& receive
       (!position_ || (position.is_newer_than(*position_) && !is_lagging) || has_restarted)) {
     return accept_message(received, position);
   }
-  if (!previous || continues_network) {
+  if ((!previous || continues_network) && !(has_expired && is_recording)) {
     return {};  // This network is slower than the other.
   }
   network.position = has_expired && !is_replay ? position : previous;
@@ -102,7 +107,7 @@ bool Subscription::is_replayed(const Position& position) const {
 void Subscription::record_position(const ReceivedMessage& received, const Position& position) {
   if (!history_.empty() && history_.back().has_same_state(position)) {
     history_.back() = position;
-  } else if (has_valid_state_time(received)) {
+  } else if (find_state_time(received)) {
     if (history_.size() == max_history_size) {
       history_.pop_front();
     }

@@ -226,6 +226,21 @@ Structure<double> get_lane(const Structure<Real>& value, std::size_t lane) {
   return std::bit_cast<Structure<double>>(fields);
 }
 
+template <typename Real>
+void set_lane(Real& value, std::size_t lane, double item) {
+  reinterpret_cast<typename Traits<Real>::Element*>(&value)[lane] = item;
+}
+
+/// The inverse of `get_lane`.
+template <template <typename> typename Structure, typename Real>
+void set_lane(Structure<Real>& value, std::size_t lane, const Structure<double>& item) {
+  using Element = typename Traits<Real>::Element;
+  const auto fields = std::bit_cast<std::array<double, sizeof item / sizeof(double)>>(item);
+  for (std::size_t field = 0; field < fields.size(); ++field) {
+    reinterpret_cast<Element*>(&value)[field * lane_count<Real> + lane] = fields[field];
+  }
+}
+
 using Float4 = Vector<float, 4>;
 using Float8 = Vector<float, 8>;
 using Float16 = Vector<float, 16>;

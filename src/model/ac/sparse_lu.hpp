@@ -92,6 +92,11 @@ class SparseLu {
     return entry * value;
   }
 
+  template <typename Real>
+  static std::complex<Real> multiply_entry(double entry, const std::complex<Real>& value) {
+    return {entry * value.real(), entry * value.imag()};
+  }
+
   /// Omits the check for infinities that `operator*` makes.
   static Complex multiply_entry(const Complex& entry, const Complex& value) {
     return {entry.real() * value.real() - entry.imag() * value.imag(),

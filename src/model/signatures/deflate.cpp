@@ -3,6 +3,7 @@
 #define ZLIB_CONST
 #include <zlib.h>
 
+#include <memory>
 #include <new>
 
 namespace zomara {
@@ -27,14 +28,14 @@ std::string deflate_bytes(std::string_view bytes, DeflateMatching matching) {
 }
 
 std::optional<std::string> inflate_bytes(std::string_view stream, std::size_t max_size) {
-  std::string bytes(max_size, '\0');
+  // Most of it stays untouched.
+  const auto bytes = std::make_unique_for_overwrite<char[]>(max_size);
   uLongf size = max_size;
-  if (uncompress(reinterpret_cast<Bytef*>(bytes.data()), &size,
+  if (uncompress(reinterpret_cast<Bytef*>(bytes.get()), &size,
                  reinterpret_cast<const Bytef*>(stream.data()), stream.size()) != Z_OK) {
     return std::nullopt;
   }
-  bytes.resize(size);
-  return bytes;
+  return std::string(bytes.get(), size);
 }
 
 }  // namespace zomara

@@ -69,8 +69,15 @@ inline bool is_loss(const wire::Hypothesis& source) {
 
 /// What each credible loss looks like at one bus.
 struct ResponseModel {
+  const IncidentResponse& get_response(std::size_t source_index) const {
+    return mapped_responses ? mapped_responses.get()[source_index]
+                            : incident_responses[source_index];
+  }
+
   wire::GridModel grid;
   std::vector<IncidentResponse> incident_responses;  ///< By incident source.
+  /// If set, the first of the responses in a file that relays share, and the vector is empty.
+  std::shared_ptr<const IncidentResponse> mapped_responses;
 };
 
 /// A plain model is three times as large, and ten times as fast to parse.

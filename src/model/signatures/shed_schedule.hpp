@@ -71,6 +71,12 @@ struct ShedSchedule {
   /// Half way between load switching, which opens nothing, and the smallest loss that must be shed.
   static constexpr double min_loss_mw = 7.5;
 
+  /// A cut-off relay opens for a loss of this size on a grid of up to 1,000 MW.
+  static constexpr double promised_standalone_mw = 40;
+
+  /// An imbalance within this share of the load is switching or the wander of demand.
+  static constexpr double wander_share = 0.01;
+
   /// After a shed, governors can hold frequency above nominal for this long.
   static constexpr int overshoot_count = count_samples(30s);
 
@@ -98,9 +104,10 @@ struct ShedSchedule {
   }
 
   /// The smallest loss for which cut-off relays act at once. On a small grid it is a share of the
-  /// load.
+  /// load. So is the default on a large one, where `get_unshed_mw` must exceed the load's wander.
   double get_standalone_mw(double load_mw) const {
-    return std::min(standalone_loss_mw, load_mw / 10);
+    const double default_mw = std::max(promised_standalone_mw, 4 * wander_share * load_mw);
+    return std::min(standalone_loss_mw > 0 ? standalone_loss_mw : default_mw, load_mw / 10);
   }
 
   /// A lasting imbalance above this is a loss that connected relays would have shed.

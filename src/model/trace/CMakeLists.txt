@@ -1,1 +1,1 @@
-zomara_add_library(trace PUBLIC zomara::signatures PRIVATE Eigen3::Eigen)
+zomara_add_library(trace PUBLIC zomara::signatures PRIVATE Boost::headers Eigen3::Eigen)

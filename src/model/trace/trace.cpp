@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include <boost/container/small_vector.hpp>
+
 namespace zomara {
 namespace {
 
 constexpr int long_baseline_count = count_samples(500ms);
+
+using SmallValues = boost::container::small_vector<double, 64>;
 
 }  // namespace
 
@@ -18,7 +22,7 @@ void Trace::add_point(SampleIndex index, const TracePoint& point) {
   newest_index_ = index;
 }
 
-double select_middle(std::vector<double>& values) {
+double select_middle(std::span<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::ranges::nth_element(values, middle);
   return values.size() % 2 == 1 ? *middle
@@ -27,18 +31,19 @@ double select_middle(std::vector<double>& values) {
 
 std::optional<double> Trace::find_median(float TracePoint::*member, SampleIndex first,
                                          SampleIndex last) const {
-  std::vector<double> values;
+  SmallValues values;
   for (SampleIndex index = first; index <= last; ++index) {
     if (get_point(index).is_valid()) {
       values.push_back(get_point(index).*member);
     }
   }
-  return values.empty() ? std::nullopt : std::optional(select_middle(values));
+  return values.empty() ? std::nullopt
+                        : std::optional(select_middle({values.data(), values.size()}));
 }
 
 std::optional<double> Trace::find_fall_hz_per_s(SampleIndex first, SampleIndex last) const {
   const SampleIndex lag = std::max<SampleIndex>(1, (last - first) / 4);
-  std::vector<double> falls_hz;
+  SmallValues falls_hz;
   for (SampleIndex index = first; index + lag <= last; ++index) {
     const double fall_hz = get_point(index).deviation_hz - get_point(index + lag).deviation_hz;
     if (!std::isnan(fall_hz)) {
@@ -48,7 +53,7 @@ std::optional<double> Trace::find_fall_hz_per_s(SampleIndex first, SampleIndex l
   if (falls_hz.empty() || 2 * std::ssize(falls_hz) <= last - first - lag) {
     return std::nullopt;
   }
-  return select_middle(falls_hz) / to_seconds(lag * sample_period);
+  return select_middle({falls_hz.data(), falls_hz.size()}) / to_seconds(lag * sample_period);
 }
 
 int count_baseline_samples(const Trace& trace, SampleIndex onset, int jump_count) {

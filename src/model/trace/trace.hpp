@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/core/prefetch.hpp"
 #include "model/signatures/shed_schedule.hpp"
 
 namespace zomara {
@@ -26,6 +27,13 @@ class Trace {
 
   /// `index` is later than the newest. The samples between them become invalid.
   void add_point(SampleIndex index, const TracePoint& point);
+
+  /// Prefetches the points from `first` to `last`, or to the end of the ring.
+  void prefetch_points(SampleIndex first, SampleIndex last) const {
+    const SampleIndex offset = first & (capacity - 1);
+    prefetch_range(
+        std::span(points_).subspan(offset, std::min(last + 1 - first, capacity - offset)));
+  }
 
   /// Returns an invalid point for a sample that is missing, blocked or no longer held.
   const TracePoint& get_point(SampleIndex index) const {
@@ -54,7 +62,7 @@ class Trace {
 };
 
 /// Reorders `values`, which is not empty.
-double select_middle(std::vector<double>& values);
+double select_middle(std::span<double> values);
 
 /// The number of samples before `onset` that are valid and free of jumps, up to half a second.
 int count_baseline_samples(const Trace& trace, SampleIndex onset, int jump_count);

@@ -229,20 +229,31 @@ Eigen::MatrixXf compute_squared_distances(const Eigen::MatrixXf& traces) {
   Eigen::MatrixXf distances = Eigen::MatrixXf::Zero(traces.rows(), traces.rows());
   simd::for_each_batch(traces.rows(), [&]<typename Real>(Eigen::Index first, std::size_t) {
     simd::run_vectorized<Real>([&] {
-      for (Eigen::Index end = response_row_count; end < traces.cols();
-           end += 2 * response_row_count) {
-        for (Eigen::Index column = end - response_row_count / 4; column < end; ++column) {
-          Real values = simd::load_lanes<Real>(&traces(first, column));
-          for (Eigen::Index other = 0; other < traces.rows(); ++other) {
-            Real difference = values - traces(other, column);
-            float* sums = &distances(first, other);
-            simd::store_lanes(simd::load_lanes<Real>(sums) + difference * difference, sums);
+      // The sums of a block stay in registers. The rest of the matrix is their mirror image.
+      constexpr Eigen::Index block_size = 8;
+      static_assert(loss_trial_count % block_size == 0 && other_trial_count % block_size == 0);
+      for (Eigen::Index start = first - first % block_size; start < traces.rows();
+           start += block_size) {
+        std::array<Real, block_size> sums;
+        sums.fill(0);
+        for (Eigen::Index end = response_row_count; end < traces.cols();
+             end += 2 * response_row_count) {
+          for (Eigen::Index column = end - response_row_count / 4; column < end; ++column) {
+            Real values = simd::load_lanes<Real>(&traces(first, column));
+#pragma GCC unroll 8
+            for (Eigen::Index other = 0; other < block_size; ++other) {
+              Real difference = values - traces(start + other, column);
+              sums[other] += difference * difference;
+            }
           }
+        }
+        for (Eigen::Index other = 0; other < block_size; ++other) {
+          simd::store_lanes(sums[other], &distances(first, start + other));
         }
       }
     });
   });
-  return distances;
+  return distances.selfadjointView<Eigen::Upper>();
 }
 
 void remove_failed_trials(EventTrials& trials) {

@@ -18,14 +18,16 @@ constexpr int factor_iteration_count = 2;
 constexpr std::array<float, 2> noise_sigmas{0.004F, 0.001F};
 
 /// Eigen selects its instruction set at compile time, and is four times slower with the baseline.
+/// With `is_symmetric`, which describes the product, only its upper triangle is computed.
 template <typename Right>
-Eigen::MatrixXf multiply_matrices(const Eigen::MatrixXf& left, const Right& right) {
+Eigen::MatrixXf multiply_matrices(const Eigen::MatrixXf& left, const Right& right,
+                                  bool is_symmetric = false) {
   // So many independent sums hide the latency of an addition.
   constexpr Eigen::Index block_size = 8;
   Eigen::MatrixXf product(left.rows(), right.cols());
   simd::for_each_batch(left.rows(), [&]<typename Real>(Eigen::Index row, std::size_t) {
     simd::run_vectorized<Real>([&] {
-      for (Eigen::Index start = 0; start < right.cols(); start += block_size) {
+      for (Eigen::Index start = is_symmetric ? row : 0; start < right.cols(); start += block_size) {
         const Eigen::Index first = std::min(start, right.cols() - block_size);
         std::array<Real, block_size> sums;
         sums.fill(0);
@@ -42,6 +44,9 @@ Eigen::MatrixXf multiply_matrices(const Eigen::MatrixXf& left, const Right& righ
       }
     });
   });
+  if (is_symmetric) {
+    product.triangularView<Eigen::StrictlyLower>() = product.transpose();
+  }
   return product;
 }
 
@@ -60,7 +65,7 @@ void orthonormalize_columns(Eigen::MatrixXf& matrix) {
 /// Returns an orthonormal basis of the leading principal components of `values`, which has a row
 /// for each trial. Factors are independent and alike, so any basis serves.
 Eigen::MatrixXf find_factor_scores(const Eigen::MatrixXf& values, const Eigen::VectorXf& weights) {
-  const Eigen::MatrixXf products = multiply_matrices(values, values.transpose());
+  const Eigen::MatrixXf products = multiply_matrices(values, values.transpose(), true);
   Eigen::MatrixXf scores(values.rows(), factor_count - 1);
   for (Eigen::Index trial = 0, column = 0; column < scores.cols(); ++trial) {
     if (weights[trial] > 0) {

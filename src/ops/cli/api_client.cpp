@@ -1,7 +1,6 @@
 #include "ops/cli/api_client.hpp"
 
 #include <algorithm>
-#include <cctype>
 #include <set>
 #include <thread>
 
@@ -69,15 +68,6 @@ class RejectionTracker {
 };
 
 }  // namespace
-
-std::string encode_url_component(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char byte : text) {
-    encoded += std::isalnum(byte) != 0 ? std::string(1, static_cast<char>(byte))
-                                       : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
-}
 
 void ApiClient::select_leader() {
   const Json leader = get_status().at("leader");
@@ -199,8 +189,8 @@ HttpResponse ApiClient::send_request(const HttpRequest& relative_request,
     for (const ClientRequest& sent : std::exchange(output, {})) {
       const Endpoint& endpoint = config_.coordinators[sent.coordinator];
       attempt_time_ = std::chrono::steady_clock::now();
-      const HttpResult result = send_http_request(
-          endpoint, config_.tls, sent.request, default_attempt_timeout, TimeoutScope::inactivity);
+      const HttpResult result = send_http_request(endpoint, config_.tls, sent.request,
+                                                  attempt_timeout_, TimeoutScope::inactivity);
       errors[sent.coordinator] =
           result.response ? to_string(endpoint) + ": " + get_error_message(*result.response)
                           : result.error;

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/config/client_config.hpp"
+#include "common/config/url.hpp"
 #include "common/core/error.hpp"
 #include "ops/failover/failover.hpp"
 
@@ -18,9 +19,6 @@ using Json = nlohmann::json;
 struct UnavailableError : InputError {
   using InputError::InputError;
 };
-
-/// Percent-encodes `text` for a path segment or a query value.
-std::string encode_url_component(std::string_view text);
 
 /// A blocking client of the operator API that fails over between coordinators. Paths are relative
 /// to /api/v1. Every call throws `InputError` for an invalid request, or `UnavailableError`.
@@ -54,6 +52,13 @@ class ApiClient {
   /// A refused command is an ordinary result.
   Json post_json(const std::string& path, const Json& body);
 
+  /// As `post_json`, for a simulation. Each coordinator gets half of the timeout.
+  Json post_slow_json(const std::string& path, const Json& body) {
+    ApiClient client = *this;
+    client.attempt_timeout_ = std::max(attempt_timeout_, timeout_ / 2);
+    return client.post_json(path, body);
+  }
+
  private:
   /// A response that fails `is_preferred` is accepted once every coordinator has been tried.
   HttpResponse send_request(const HttpRequest& relative_request,
@@ -61,6 +66,7 @@ class ApiClient {
 
   ClientConfig config_;
   Duration timeout_;
+  Duration attempt_timeout_ = default_attempt_timeout;
   std::uint32_t coordinator_ = 0;  ///< The one that answered last.
   MonotonicTime attempt_time_;
 };

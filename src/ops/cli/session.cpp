@@ -1,6 +1,7 @@
 #include "ops/cli/session.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 #include <random>
 #include <regex>
 
@@ -12,6 +13,9 @@ namespace {
 
 /// The extra second allows for a status from a coordinator whose clock is ahead of the leader's.
 constexpr double min_retained_s = to_seconds(min_trim_age + 1s);
+
+/// It fits in the HTTP server's `max_header_size`.
+constexpr std::size_t max_token_size = 15'000;
 
 /// The id ends with the time of issue, so that a repeat has the time of the first attempt.
 std::string generate_request_id(double issued_s) {
@@ -26,11 +30,27 @@ std::optional<double> parse_issue_time_s(const std::string& request_id) {
              : std::nullopt;
 }
 
+/// $ZOMARA_TOKEN replaces the file's token.
+ClientConfig load_credentials(const std::string& path) {
+  ClientConfig config = load_client_config(path);
+  if (const char* token = std::getenv("ZOMARA_TOKEN"); token != nullptr && *token != '\0') {
+    config.token = token;
+    if (!is_header_text(config.token, max_token_size)) {
+      throw InputError("ZOMARA_TOKEN must have at most {} ASCII characters, and no space",
+                       max_token_size);
+    }
+  }
+  if (config.token.empty()) {
+    throw InputError("the client file has no token: run export ZOMARA_TOKEN=$(zomara sign-in)");
+  }
+  return config;
+}
+
 }  // namespace
 
 Session::Session(SessionOptions options)
     : options_(std::move(options)),
-      client_(load_client_config(options_.config_path), from_seconds(options_.timeout_s)) {
+      client_(load_credentials(options_.config_path), from_seconds(options_.timeout_s)) {
   client_.select_leader();
 }
 

@@ -76,6 +76,12 @@ class DeploymentReader {
     if (root_.contains("webhook")) {
       deployment_.webhook = read_webhook_config(root_.get_table("webhook"), path_);
     }
+    if (root_.contains("oidc")) {
+      deployment_.oidc = read_oidc_config(root_.get_table("oidc"), path_);
+      if (find_by_name<std::size_t>(deployment_.accounts, oidc_client_name)) {
+        root_.throw_error("oidc", "with [oidc], no account may have the name \"oidc\"");
+      }
+    }
     const TomlTable iec104_table = root_.get_table("iec104");
     root_.reject_unknown_keys();
     check_server_counts();

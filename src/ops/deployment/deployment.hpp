@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/config/oidc_config.hpp"
 #include "common/config/webhook_config.hpp"
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
@@ -13,6 +14,9 @@
 #include "ops/deployment/iec104_plan.hpp"
 
 namespace zomara {
+
+/// Names the client file with no token, for those who sign in with the provider.
+inline constexpr const char* oidc_client_name = "oidc";
 
 inline constexpr std::uint16_t default_first_port = 7400;
 
@@ -60,6 +64,7 @@ struct Deployment {
                                        {"viewer", Access::viewer}};
   std::optional<Iec104Plan> iec104;
   std::optional<WebhookConfig> webhook;
+  std::optional<OidcConfig> oidc;
 
   std::uint32_t count_nodes(Role role) const;
   const HostPlan* find_host(std::string_view name) const;

@@ -122,6 +122,9 @@ class DeploymentWriter {
     for (const auto& [name, token] : secrets_.tokens) {
       write_client_file(directory / (name + ".toml"), token);
     }
+    if (deployment_.oidc) {
+      write_client_file(directory / (std::string(oidc_client_name) + ".toml"), "");
+    }
   }
 
  private:
@@ -248,6 +251,7 @@ class DeploymentWriter {
         config.accounts.push_back(make_account(name, role, secrets_.tokens.at(name)));
       }
       config.webhook = deployment_.webhook;
+      config.oidc = deployment_.oidc;
       if (deployment_.iec104) {
         config.iec104 = deployment_.iec104->make_config(node, secrets_.tokens);
       }

@@ -102,6 +102,7 @@ DeploymentSecrets load_secrets(const Deployment& previous, const fs::path& direc
       secrets.tokens[entry.path().stem()] = load_client_config(entry.path()).token;
     }
   }
+  std::erase_if(secrets.tokens, [](const auto& entry) { return entry.second.empty(); });
   TlsFiles files = get_authority_files(directory, "current");
   if (secrets.key_step == 0 && !fs::exists(files.certificate)) {  // Release 0.1.0 kept no key.
     files.certificate = directory / previous.hosts.front().name / authority_file_name;

@@ -20,6 +20,7 @@
 #include "relay/daemon/overload_control.hpp"
 #include "relay/daemon/resident_memory.hpp"
 #include "relay/daemon/settings_copy.hpp"
+#include "relay/decision/connection_supervision.hpp"
 #include "relay/log/disk_writer.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
@@ -32,8 +33,8 @@ constexpr Duration disk_load_timeout = 1s;
 constexpr int max_batches_per_iteration = 8;
 /// A relay that has tripped stays urgent this long, because its signals let others top up the cut.
 constexpr Duration urgency_hold_time = 300ms;
-/// A `LossFilter` allocates its tracks at a jump, and replacing a model takes two copies of it.
-constexpr std::size_t incident_heap_size = 1 << 20;
+/// A `LossFilter` and the parsing of a model each leave about 1 MB free.
+constexpr Duration memory_release_period = 5s;
 
 static_assert(BusSubscriber::max_backlog_count * sample_period >= PauseDetector::min_pause,
               "A stall that the relay does not treat as a pause must lose no sample");
@@ -70,7 +71,8 @@ RelayServices make_relay_services(const NodeConfig& config, BaselineFactory make
     }
     return model;
   };
-  services.model_cache = std::make_shared<ModelDirectory>(config.runtime_directory);
+  services.model_cache =
+      std::make_shared<ModelDirectory>(config.runtime_directory, FeederId{config.self.id.index});
   return services;
 }
 
@@ -135,19 +137,19 @@ class RelayDaemon {
       if (wake_group_ != wake_group) {
         return;
       }
-      // A shed makes hundreds of relays urgent at once, when the host has no time for page faults.
-      if (wake_group.wake_class != WakeClass::deferred && !conditions.has_incident &&
-          !std::exchange(has_incident_heap_, true)) {
-        prefault_heap(incident_heap_size);
+      if (!conditions.has_incident && memory_release_timer_.consume_expiry(wake_time)) {
+        release_free_memory();
       }
       if (is_socket_readable_) {
         std::this_thread::yield();  // The real-time class would let a flood keep the core.
         continue;
       }
       const GridTime next_time = bus_.get_last_read_time() + sample_period;
-      const std::uint32_t sample_mask = bus_.defer_samples(overload_.get_batch_end(
+      const GridTime batch_end = overload_.get_batch_end(
           next_time, is_urgent || wake_group.wake_class != WakeClass::deferred,
-          conditions.may_defer_sample));
+          conditions.may_defer_sample);
+      network_.set_batch_end(batch_end);
+      const std::uint32_t sample_mask = bus_.defer_samples(batch_end);
       const std::uint32_t round_mask =
           conditions.follows_rounds ? network_.get_broadcast_mask() : 0;
       const MonotonicTime release_time = network_.get_next_release_time();
@@ -173,13 +175,17 @@ class RelayDaemon {
   void handle_inputs(Now wake_time) {
     overload_.record_lag(wake_time.grid, bus_.update_host_lag(std::chrono::steady_clock::now()));
     // Otherwise the first sample of a pair could log an opening that is already acknowledged.
-    if (wake_time.grid - bus_.get_last_read_time() < 3 * sample_period) {
+    const bool has_backlog = wake_time.grid - bus_.get_last_read_time() >= 3 * sample_period;
+    if (!has_backlog) {
       network_.receive_queued_messages(wake_time, handle_message_);
     }
+    relay_.set_summary_waiting(has_backlog && network_.has_unread_broadcast(
+                                                  wake_time.grid - ConnectionSupervision::timeout));
     // Older samples precede messages, since a relay checks a round against its own trace.
     // The newest follows them, so that its decision uses the newest incident summary.
     while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
     }
+    relay_.set_summary_waiting(false);
     receive_messages(wake_time);
     while (read_sample()) {
     }
@@ -270,12 +276,12 @@ class RelayDaemon {
   RelayOutput output_;
   PeriodicTimer drop_report_timer_{drop_report_period};
   PeriodicTimer disk_retry_timer_{DiskWriter::retry_interval};
+  PeriodicTimer memory_release_timer_{memory_release_period};
   OverloadControl overload_{get_batch_phase(config_)};
   GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
   WakeGroup wake_group_;
   GridTime urgent_until_;
   bool is_socket_readable_ = false;
-  bool has_incident_heap_ = false;
   const ControlChannel::Handler handle_message_ = [this](NodeId sender,
                                                          const wire::Message& message) {
     const Now now = clock_.get_now();

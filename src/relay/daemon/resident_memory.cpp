@@ -3,24 +3,29 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
-#include <cstring>
-#include <memory>
+#include <cstddef>
+
+// The linker defines these bounds of the program's code and constants.
+extern "C" const char __executable_start[];  // NOLINT(*-reserved-identifier,*-c-arrays,*-naming)
+extern "C" const char __data_start[];        // NOLINT(*-reserved-identifier,*-c-arrays,*-naming)
 
 namespace zomara {
 
-void make_memory_resident(std::size_t heap_size) {
+void make_memory_resident() {
   mallopt(M_TRIM_THRESHOLD, -1);
   mallopt(M_MMAP_MAX, 0);
   // The first two threads to start, which read the disk, get their own arenas. Later ones share the
-  // resident heap.
+  // main one.
   mallopt(M_ARENA_MAX, 3);
-  prefault_heap(heap_size);
-  mlockall(MCL_CURRENT);
+  // Most of the stack and of the static data is never used, so only its pages in use are locked.
+  mlockall(MCL_CURRENT | MCL_ONFAULT);
+  mlock(__executable_start, __data_start - __executable_start);
 }
 
-void prefault_heap(std::size_t size) {
-  const auto reserve = std::make_unique_for_overwrite<char[]>(size);
-  explicit_bzero(reserve.get(), size);
+void release_free_memory() {
+  // A round, its commands and their log records fit in this.
+  constexpr std::size_t reserve_size = 32 << 10;
+  malloc_trim(reserve_size);
 }
 
 }  // namespace zomara

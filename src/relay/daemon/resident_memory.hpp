@@ -1,15 +1,13 @@
 #pragma once
 
-#include <cstddef>
-
 namespace zomara {
 
-/// Loads the program into memory and keeps `heap_size` bytes of heap there, so that the first
-/// samples of an incident take no page fault and read no disk. Call it before starting a thread or
-/// mapping a sparse file. The program stays pageable if it exceeds RLIMIT_MEMLOCK.
-void make_memory_resident(std::size_t heap_size);
+/// Locks the program in memory, so that a trip reads no disk, and keeps freed memory until
+/// `release_free_memory`. Call it before starting a thread or mapping a sparse file. The program
+/// stays pageable if it exceeds RLIMIT_MEMLOCK.
+void make_memory_resident();
 
-/// After `make_memory_resident`, lets the next `size` bytes be allocated without a page fault.
-void prefault_heap(std::size_t size);
+/// Returns the heap's free pages to the kernel.
+void release_free_memory();
 
 }  // namespace zomara

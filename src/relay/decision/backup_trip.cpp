@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -86,6 +88,7 @@ void BackupTrip::handle_sample(Now now, const Sample& sample, const RelayTable& 
   if (neighbours_.empty()) {
     return;
   }
+  prefetch_range(breakers_);
   has_sensor_alarm_ = has_sensor_alarm;
   sample_time_ = sample.time;
   breakers_.assign(sample.breakers.begin(), sample.breakers.end());

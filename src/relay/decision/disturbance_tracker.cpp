@@ -20,6 +20,7 @@ constexpr double min_fall_hz = 0.06;
 }  // namespace
 
 void DisturbanceTracker::add_sample(SampleIndex index, double deviation_hz, double voltage_pu) {
+  trace_.prefetch_points(index, index + 1);
   const double noise_hz = get_noise_hz();
   // A jump that follows a short gap may have begun in it.
   const SampleIndex earliest_index = trace_.get_newest_index() + 1;

@@ -232,6 +232,10 @@ bool FixedStageElement::detect_voltage_collapse(const Sample& sample, SampleQual
 
 void FixedStageElement::record_trip() { hold_count_ = retry_count; }
 
+bool FixedStageElement::has_overvoltage() const {
+  return -voltage_gain_hz * trend_.get_voltage_dip() > max_restraint_hz;
+}
+
 /// If frequency passed a threshold while the breaker could not open, later stages have replaced
 /// its load. Opening now would add to that, so the element requires a further fall.
 void FixedStageElement::reset_thresholds(double frequency_hz) {

@@ -47,6 +47,9 @@ class FixedStageElement {
   /// Call it after a trip command. If the breaker stays closed, later stages replace its load.
   void record_trip();
 
+  /// Whether the voltage has risen so far that its restraint of the threshold is at its limit.
+  bool has_overvoltage() const;
+
  private:
   double get_depth_hz() const;
   void reset_thresholds(double frequency_hz);

@@ -104,15 +104,17 @@ bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
   if (summary.round().has_unit()) {
     return false;
   }
-  // A line fault raises every bus, so this also needs one that is low.
-  if (reader.is_rising() && summary.deviation_hz() < 0) {
+  const SampleIndex onset = to_sample_index(to_grid_time(summary.round().onset_ns()));
+  const std::optional<double> onset_hz = reader.find_level_hz(onset - 1);
+  // A line fault raises every bus, so this also needs one that is low. A bus that was high before
+  // the loss continues its swing until the fall reaches it, so the rise must be new.
+  if (reader.is_rising() && summary.deviation_hz() < 0 &&
+      level_hz - onset_hz.value_or(0) > schedule.surplus_hz / 2) {
     return true;
   }
   // Otherwise this bus must have had time to see the loss, and must have seen no fall: none since
   // the onset, and none that an earlier round has answered.
-  const SampleIndex onset = to_sample_index(to_grid_time(summary.round().onset_ns()));
   const SampleIndex swing_index = trace.get_newest_index() - half_swing_count;
-  const std::optional<double> onset_hz = reader.find_level_hz(onset - 1);
   return (onset < swing_index - ShedSchedule::max_fault_count ||
           !reader.has_jump_since(swing_index)) &&
          onset_hz && reader.has_stayed_above(onset, *onset_hz - min_change_hz) &&

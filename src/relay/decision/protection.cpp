@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/core/prefetch.hpp"
 #include "relay/decision/connection_supervision.hpp"
 #include "relay/decision/island_rules.hpp"
 #include "relay/decision/round_follower.hpp"
@@ -62,14 +63,15 @@ struct Protection::Implementation : ProtectionState {
       local.add_sample(sample_index, deviation_hz, sample.voltage_pu, sample.load_mw);
     }
     // A relay with a backlog reads its old samples before the summary that is waiting.
-    if (connection.may_decide_alone(sample.time) && tables.get_latched().is_fresh(now.monotonic)) {
+    if (!is_summary_waiting && connection.may_decide_alone(sample.time) &&
+        tables.get_latched().is_fresh(now.monotonic)) {
       decide_alone(now, sample, output);
     }
   }
 
   /// `sample` is either in the trace, or blocked by a voltage collapse.
   void decide_alone(Now now, const Sample& sample, ProtectionOutput& output) {
-    const auto position = tables.get_latched().find_active_position(now.monotonic, sample.time);
+    const auto position = tables.find_latched_position(now.monotonic, sample.time);
     const bool is_blocked = quality == SampleQuality::blocked;
     if (position && !has_incident() && !is_blocked) {
       load_ratio = compute_load_ratio(load_mw, position->load_mw);
@@ -111,6 +113,7 @@ struct Protection::Implementation : ProtectionState {
   std::uint64_t open_breakers = ~std::uint64_t{0};
   SampleIndex opening_index = to_sample_index(distant_past);  ///< Of a breaker of the substation.
 
+  bool is_summary_waiting = false;
   double load_mw = 0;
   double load_ratio = 1;  ///< It stays constant during an incident.
 };
@@ -136,10 +139,15 @@ void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
   implementation_->local.set_model(std::move(model));
 }
 
+void Protection::set_summary_waiting(bool is_waiting) {
+  implementation_->is_summary_waiting = is_waiting;
+}
+
 void Protection::set_load_mw(double load_mw) { implementation_->load_mw = load_mw; }
 
 void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   Implementation& state = *implementation_;
+  prefetch_object(state);
   state.control.handle_sample(sample);
   state.update_history(sample);
   if (!state.is_armed(now)) {
@@ -162,10 +170,13 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   if (state.quality == SampleQuality::valid && state.baseline) {
     state.apply_baseline(now, sample, output);
   }
-  const bool is_below_stage =
-      state.fixed_stage.handle_sample(sample, state.quality,
-                                      state.local.get_state() == LocalState::standalone &&
-                                          state.tables.get_latched().is_fresh(now.monotonic));
+  // The overvoltage after a fleet's shed prolongs the fall, and exciters end it with no stage.
+  const bool is_fall_answered = state.local.get_state() == LocalState::standalone ||
+                                (state.connection.is_connected(now.grid) && state.has_incident() &&
+                                 state.fixed_stage.has_overvoltage());
+  const bool is_below_stage = state.fixed_stage.handle_sample(
+      sample, state.quality,
+      is_fall_answered && state.tables.get_latched().is_fresh(now.monotonic));
   // A fresh table sheds a loss before the voltage collapses, and in order.
   const bool is_collapsing = state.fixed_stage.detect_voltage_collapse(sample, state.quality) &&
                              state.is_adaptive() &&
@@ -202,7 +213,7 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   if (status.has_live_round) {
     state.follow_round(now, summary, output);
   } else {
-    state.rounds.follow_missed_round(now, concentrator, summary.round(), output);
+    state.rounds.follow_missed_round(now, concentrator, summary, output);
   }
 }
 
@@ -247,7 +258,7 @@ bool Protection::is_urgent(Now now) const {
   if (state.control.is_open() || state.control.is_opening()) {
     return false;
   }
-  const auto position = table.find_active_position(now.monotonic, now.grid);
+  const auto position = state.tables.find_latched_position(now.monotonic, now.grid);
   if (!position || !state.is_adaptive()) {
     return !state.is_adaptive() || !table.is_fresh(now.monotonic);
   }

@@ -37,6 +37,9 @@ class Protection {
   /// The feeder's load as its reports give it, which a table may no longer show.
   void set_load_mw(double load_mw);
 
+  /// See `Relay::set_summary_waiting`.
+  void set_summary_waiting(bool is_waiting);
+
   /// Call it for every sample, while the breaker is open too.
   void handle_sample(Now now, const Sample& sample, ProtectionOutput& output);
 

@@ -16,9 +16,10 @@ constexpr double peak_decay_ratio = 0.995;
 /// The frequency noise of a protection-class measurement.
 constexpr double typical_noise_hz = 0.001;
 
-bool is_excluded(const wire::IncidentSummary& summary, FeederId feeder) {
+bool contains_feeder(const google::protobuf::RepeatedField<std::uint32_t>& differences,
+                     FeederId feeder) {
   std::uint64_t index = 0;
-  return std::ranges::any_of(summary.excluded_feeders(), [&](std::uint32_t difference) {
+  return std::ranges::any_of(differences, [&](std::uint32_t difference) {
     return (index += difference) == to_index(feeder);
   });
 }
@@ -60,10 +61,18 @@ bool RoundFollower::contradicts_round(const wire::ShedRound& round,
       return false;
     }
   }
-  const double fall_hz =
-      *trace.find_median(&TracePoint::deviation_hz, first, state_.sample_index) -
-      *trace.find_median(&TracePoint::deviation_hz, state_.sample_index - 1, state_.sample_index);
-  return fall_hz < 1.5 * state_.disturbances.get_noise_hz() &&
+  const auto measure_fall_hz = [&](SampleIndex from, SampleIndex to) {
+    return trace.find_median(&TracePoint::deviation_hz, from, to).value_or(0) -
+           *trace.find_median(&TracePoint::deviation_hz, state_.sample_index - 1,
+                              state_.sample_index);
+  };
+  // A machine shields its bus from most of the phase jump, and a rise before the loss hides the
+  // rest from the first test.
+  const SampleIndex onset =
+      std::clamp(to_sample_index(to_grid_time(round.onset_ns())), first, state_.sample_index);
+  const double noise_hz = state_.disturbances.get_noise_hz();
+  return measure_fall_hz(first, state_.sample_index) < 1.5 * noise_hz &&
+         measure_fall_hz(onset - 3, onset - 1) < 3 * noise_hz &&
          to_sample_time(state_.sample_index - state_.schedule.jump_count + 1) >=
              to_grid_time(round.onset_ns());
 }
@@ -99,13 +108,20 @@ double RoundFollower::get_reserved_mw(const wire::ShedRound& round) const {
          (is_later_table ? std::max(0.0, recent_peak_mw_ - header->load_mw()) : 0);
 }
 
+/// A breaker that has ignored another relay's command may obey this one's, after its replacement.
+bool RoundFollower::is_reserved(const wire::IncidentSummary& summary, FeederId feeder,
+                                const ArmedPosition& latched) const {
+  return latched.get_threshold_mw() <= get_reserved_mw(summary.round()) &&
+         !contains_feeder(summary.stuck_feeders(), feeder);
+}
+
 void RoundFollower::back_up_round(Now now, const wire::IncidentSummary& summary,
                                   ProtectionOutput& output) {
   const wire::ShedRound& round = summary.round();
   const auto selects = [&](FeederId feeder, const ArmedPosition& position,
                            const ArmedPosition& latched) {
-    return (!is_excluded(summary, feeder) ||
-            latched.get_threshold_mw() <= get_reserved_mw(round)) &&
+    return (!contains_feeder(summary.excluded_feeders(), feeder) ||
+            is_reserved(summary, feeder, latched)) &&
            !contradicts_round(round, position);
   };
   state_.backup.trip_through_rank(
@@ -139,11 +155,11 @@ std::optional<ShedStep> RoundFollower::follow_round(Now now, const wire::Inciden
   bool is_included = position->rank <= round.rank();
   if (position->is_shadowed) {
     is_included = position->get_threshold_mw() <= step.mw;
-  } else if (is_included && is_excluded(summary, state_.settings.feeder)) {
+  } else if (is_included && contains_feeder(summary.excluded_feeders(), state_.settings.feeder)) {
     // A table that was planned during the shed omits the opened feeders, which the reserve
     // counts.
     const auto latched = state_.tables.get_latched().find_position(now.monotonic, round.order_id());
-    is_included = latched.value_or(*position).get_threshold_mw() <= get_reserved_mw(round);
+    is_included = is_reserved(summary, state_.settings.feeder, latched.value_or(*position));
   }
   if (is_included) {
     state_.command_trip(now, *position, step, output);
@@ -170,14 +186,16 @@ bool RoundFollower::confirm_newest_round(GridTime now, std::uint32_t concentrato
 }
 
 void RoundFollower::follow_missed_round(Now now, std::uint32_t concentrator,
-                                        const wire::ShedRound& round, ProtectionOutput& output) {
+                                        const wire::IncidentSummary& summary,
+                                        ProtectionOutput& output) {
+  const wire::ShedRound& round = summary.round();
   if (!confirm_newest_round(now.grid, concentrator, round)) {
     return;
   }
   const ShedStep step = make_step(round);
   const auto position = state_.tables.get_latched().find_position(now.monotonic, round.order_id());
   if (position && position->rank <= round.rank() && round.reserved_mw() > 0 &&
-      position->get_threshold_mw() <= get_reserved_mw(round) &&
+      is_reserved(summary, state_.settings.feeder, *position) &&
       to_sample_index(now.grid) - step.onset_index < ShedSchedule::standalone_count &&
       to_grid_time(state_.tables.get_latched().header->planned_ns()) <
           to_grid_time(round.issued_ns()) &&

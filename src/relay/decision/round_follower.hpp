@@ -20,8 +20,8 @@ class RoundFollower {
 
   /// While the newest round reserves the load of silent relays, none of them has been replaced. A
   /// relay that reconnects by its deadline therefore opens, although `round` has expired.
-  void follow_missed_round(Now now, std::uint32_t concentrator, const wire::ShedRound& round,
-                           ProtectionOutput& output);
+  void follow_missed_round(Now now, std::uint32_t concentrator,
+                           const wire::IncidentSummary& summary, ProtectionOutput& output);
 
  private:
   /// The newest round that arrived only after its expiry, and its first summary.
@@ -35,6 +35,8 @@ class RoundFollower {
   bool may_follow_round(const wire::ShedRound& round, const ArmedPosition& position) const;
   double bound_reach_mw(Now now, const wire::ShedRound& round) const;
   double get_reserved_mw(const wire::ShedRound& round) const;
+  bool is_reserved(const wire::IncidentSummary& summary, FeederId feeder,
+                   const ArmedPosition& latched) const;
   void back_up_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output);
   bool confirm_newest_round(GridTime now, std::uint32_t concentrator, const wire::ShedRound& round);
 

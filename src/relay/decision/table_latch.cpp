@@ -57,7 +57,23 @@ void TableLatch::update_latch(std::optional<GridTime> disturbance_time) {
                            planned_time <= disturbance_time.value_or(planned_time))) {
     latched_ = newest_;
     shed_amount_mw_ = 0;
+    const auto& orders = latched_.header->orders();
+    first_position_ = orders.empty()
+                          ? std::nullopt
+                          : latched_.find_position(MonotonicTime::min(), orders[0].order_id());
+    second_order_time_ = GridTime::max();
+    for (int index = 1; index < orders.size(); ++index) {
+      second_order_time_ =
+          std::min(second_order_time_, to_grid_time(orders[index].activation_ns()));
+    }
   }
+}
+
+std::optional<ArmedPosition> TableLatch::find_latched_position(MonotonicTime now,
+                                                               GridTime onset) const {
+  return onset < second_order_time_ && latched_.is_fresh(now)
+             ? first_position_
+             : latched_.find_active_position(now, onset);
 }
 
 void TableLatch::add_shed_amount(GridTime time, double mw) {

@@ -47,6 +47,10 @@ class TableLatch {
   /// The fleet has shed, or should now shed, `mw` more of the latched table.
   void add_shed_amount(GridTime time, double mw);
 
+  /// `RelayTable::find_active_position` for the latched table. It reads no other memory until a
+  /// later order of that table activates.
+  std::optional<ArmedPosition> find_latched_position(MonotonicTime now, GridTime onset) const;
+
   /// The load of lower ranks that recent tables show as opened, as by a manual shed.
   double get_opened_mw() const { return std::min(preceding_fall_mw_, load_fall_mw_); }
 
@@ -58,6 +62,8 @@ class TableLatch {
  private:
   RelayTable newest_;
   RelayTable latched_;
+  std::optional<ArmedPosition> first_position_;   ///< Under the first order of `latched_`.
+  GridTime second_order_time_ = GridTime::max();  ///< When any later order activates.
   double shed_amount_mw_ = 0;
   GridTime last_shed_time_ = distant_past;
 

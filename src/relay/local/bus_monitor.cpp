@@ -24,6 +24,9 @@ constexpr double min_shed_pulse_hz = 0.015;
 /// The second difference of levels this far apart is about the amplitude of a swing near 1 Hz.
 constexpr int swing_lag_count = count_samples(200ms);
 
+/// The noisiest sensor imitates a swing of a third of this.
+constexpr double min_swing_hz = 0.01;
+
 /// A sample inside the steady band cancels this many below it.
 constexpr int steady_sample_weight = 4;
 
@@ -35,6 +38,7 @@ void BusMonitor::add_sample(SampleIndex index, double deviation_hz, double volta
     detector_.add_gap();
   }
   detect_pause(index);
+  trace_.prefetch_points(index - SampleIndex{2} * schedule_.jump_count, index + 1);
   const TracePoint& earlier = trace_.get_point(index - schedule_.jump_count);
   const TracePoint& earliest = trace_.get_point(index - SampleIndex{2} * schedule_.jump_count);
   const double rise_pu = voltage_pu - earlier.voltage_pu;
@@ -132,10 +136,10 @@ std::optional<SampleIndex> BusMonitor::find_shed_jump(SampleIndex oldest) const 
   return std::nullopt;
 }
 
-double BusMonitor::measure_swing_hz(SampleIndex first) const {
+double BusMonitor::measure_swing_hz(SampleIndex first, SampleIndex last) const {
   double sum = 0;
   int count = 0;
-  for (SampleIndex index = first + swing_lag_count; index + swing_lag_count <= get_now();
+  for (SampleIndex index = first + swing_lag_count; index + swing_lag_count <= last;
        index += schedule_.jump_count) {
     const double hz = find_level_hz(index - swing_lag_count) - 2 * find_level_hz(index) +
                       find_level_hz(index + swing_lag_count);
@@ -147,10 +151,23 @@ double BusMonitor::measure_swing_hz(SampleIndex first) const {
   return std::sqrt(sum / std::max(count, 1));
 }
 
-double BusMonitor::find_level_hz(SampleIndex last) const {
-  return trace_
-      .find_median(&TracePoint::deviation_hz, last - SampleIndex{2} * schedule_.jump_count, last)
+double BusMonitor::find_level(float TracePoint::*member, SampleIndex last) const {
+  return trace_.find_median(member, last - SampleIndex{2} * schedule_.jump_count, last)
       .value_or(std::nan(""));
+}
+
+ValueRange BusMonitor::find_level_range(float TracePoint::*member, SampleIndex first,
+                                        SampleIndex last) const {
+  ValueRange range{std::nan(""), std::nan("")};
+  for (SampleIndex index = last; index >= first; index -= schedule_.jump_count) {
+    const double level = find_level(member, index);
+    range = {std::fmin(range.low, level), std::fmax(range.high, level)};
+  }
+  return std::isnan(range.low) ? ValueRange() : range;
+}
+
+bool BusMonitor::was_swinging_before(SampleIndex onset) const {
+  return measure_swing_hz(onset - count_samples(1s), onset - schedule_.jump_count) > min_swing_hz;
 }
 
 double BusMonitor::measure_imbalance_mw(const SwingModel& model, SampleIndex first,

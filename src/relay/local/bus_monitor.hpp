@@ -12,6 +12,17 @@ struct Disturbance {
   SampleIndex clear_index = onset_index;
   /// The samples before this one are steady. It is earlier than the onset in a series of events.
   SampleIndex series_index = onset_index;
+
+  /// Whether a second jump has followed the first, which disturbs `jump_count` samples.
+  bool has_cleared(int jump_count) const { return clear_index - onset_index > jump_count + 1; }
+};
+
+/// The lowest and the highest of some values. Both are 0 if there is none.
+struct ValueRange {
+  double low = 0;
+  double high = 0;
+
+  double get_width() const { return high - low; }
 };
 
 /// One bus's recent samples, and the measurements of them that need no explanation of an event.
@@ -51,8 +62,16 @@ class BusMonitor {
 
   /// The median frequency of the samples through `last` that one jump of phase cannot move. It is
   /// NaN if none of them is valid.
-  double find_level_hz(SampleIndex last) const;
+  double find_level_hz(SampleIndex last) const {
+    return find_level(&TracePoint::deviation_hz, last);
+  }
   double get_level_hz() const { return find_level_hz(get_now()); }
+
+  /// The range of the levels of `member` from `first` to `last`, which are medians as above.
+  ValueRange find_level_range(float TracePoint::*member, SampleIndex first, SampleIndex last) const;
+
+  /// Whether machines swung in the second before `onset`. A steady rise or fall is no swing.
+  bool was_swinging_before(SampleIndex onset) const;
 
   /// The last sample from `oldest` on whose level is within `margin_hz` of the highest.
   SampleIndex find_fall_start(SampleIndex oldest, double margin_hz) const;
@@ -65,10 +84,12 @@ class BusMonitor {
   /// window suppresses swings. It is 0 if no sample is valid.
   double measure_imbalance_mw(const SwingModel& model, SampleIndex first, SampleIndex last) const;
 
-  /// About the amplitude of the swings between machines, from `first` to the newest sample.
-  double measure_swing_hz(SampleIndex first) const;
+  /// About the amplitude of the swings between machines, from `first` to `last`.
+  double measure_swing_hz(SampleIndex first, SampleIndex last) const;
 
  private:
+  double find_level(float TracePoint::*member, SampleIndex last) const;
+
   /// How far `member` has left the line of the samples before the jump at `index`, by `last`.
   double measure_kink(float TracePoint::*member, SampleIndex index, SampleIndex last) const;
   void detect_pause(SampleIndex index);

@@ -14,9 +14,6 @@ constexpr double emergency_share = 0.75;
 /// case it was a return, and a fleet is about to replace the relay.
 constexpr double believed_share = 0.6;
 
-/// A fault that lowers frequency by the fleet's hold within its own time removes more of the load.
-constexpr double min_fault_relief_share = 0.03;
-
 /// An emergency measures the RoCoF over this time.
 constexpr int emergency_count = count_samples(240ms);
 
@@ -91,6 +88,11 @@ Disturbance find_disturbance(const RuleContext& context) {
   return has_begun_by(onset) ? disturbance : Disturbance{onset, onset, onset};
 }
 
+double measure_present_relief_share(const RuleContext& context, const Disturbance& disturbance) {
+  return measure_relief_share(context, disturbance.series_index,
+                              context.now - context.schedule.jump_count, context.now);
+}
+
 /// Whether a fleet may be holding the loss or shedding it, or the fall may be that of a fault.
 bool may_be_held(const RuleContext& context, const Disturbance& disturbance) {
   const BusMonitor& bus = context.bus;
@@ -99,7 +101,11 @@ bool may_be_held(const RuleContext& context, const Disturbance& disturbance) {
   const bool has_second_jump =
       bus.get_smooth_index() - disturbance.series_index > context.schedule.jump_count + 1 &&
       bus.get_trace().get_point(bus.get_smooth_index() - 1).is_valid();
-  if (has_second_jump || now - bus.get_clearing_index() < ShedSchedule::lasting_loss_count) {
+  // The trough of a swing follows its crest.
+  const double crest_hz =
+      bus.find_level_range(&TracePoint::deviation_hz, now - CutOffContract::held_count, now).high;
+  if (has_second_jump || now - bus.get_clearing_index() < ShedSchedule::lasting_loss_count ||
+      crest_hz > context.schedule.surplus_hz) {
     return true;
   }
   // The filter decides first.
@@ -107,9 +113,30 @@ bool may_be_held(const RuleContext& context, const Disturbance& disturbance) {
       now - context.candidate->get_onset_index() + 1 < CutOffContract::overdue_count) {
     return true;
   }
-  return now - disturbance.onset_index <= CutOffContract::overdue_count &&
-         measure_relief_share(context, disturbance.series_index, now - context.schedule.jump_count,
-                              now) > min_fault_relief_share;
+  // A fault that lowers frequency this far within its own time lowers the load of every bus.
+  return now - disturbance.onset_index <= ShedSchedule::max_fault_count &&
+         measure_present_relief_share(context, disturbance) > ShedSchedule::wander_share;
+}
+
+/// Whether the load that a low voltage has removed from a new loss is about to return. A resistive
+/// fault has the same deficit until it clears.
+bool expects_load_recovery(const RuleContext& context, const Disturbance& disturbance) {
+  const bool was_swinging = context.bus.was_swinging_before(disturbance.onset_index);
+  if (!disturbance.has_cleared(context.schedule.jump_count)) {
+    return !was_swinging && context.now - disturbance.onset_index > ShedSchedule::max_fault_count;
+  }
+  // Machines swing back at first after a reclosing, and in the overvoltage after a deep fault.
+  return context.now - disturbance.clear_index >= emergency_count ||
+         !(was_swinging ||
+           measure_present_relief_share(context, disturbance) < -ShedSchedule::wander_share);
+}
+
+/// The deficit that exciters can imitate as they swing after the clearing of `disturbance`. Each
+/// area's voltage moves its load, and one bus measures only its own.
+double measure_voltage_swing_mw(const RuleContext& context, const Disturbance& disturbance) {
+  const SampleIndex first = disturbance.clear_index + context.schedule.confirmation_count;
+  return context.get_closed_mw() / 2 *
+         context.bus.find_level_range(&TracePoint::voltage_pu, first, context.now).get_width();
 }
 
 /// Whether the filter explains a deficit of `deficit_mw`, and so knows the size better.
@@ -193,11 +220,8 @@ std::optional<RuleResult> apply_emergency_rule(const RuleContext& context) {
   }
   const double deficit_mw = measure_deficit_mw(
       context, disturbance, std::min(first + schedule.jump_count, now - schedule.jump_count), now);
-  // A resistive fault has the same deficit until it clears, and so has the swing of any shed.
-  const bool has_cleared =
-      disturbance.clear_index - disturbance.onset_index > schedule.jump_count + 1;
-  const bool has_outlasted_fault = now - disturbance.onset_index > CutOffContract::overdue_count;
-  const double later_fall_hz = is_new && !is_answered && (has_cleared || has_outlasted_fault)
+  // The swing of any shed looks like a further deficit.
+  const double later_fall_hz = is_new && !is_answered && expects_load_recovery(context, disturbance)
                                    ? recovery_lead_s * deficit_mw / incident.model.get_inertia(now)
                                    : 0;
   const bool is_believed =
@@ -248,19 +272,20 @@ std::optional<RuleResult> apply_fall_rule(const RuleContext& context) {
   }
   // A fault's swing can last just below the steady band. The smallest promised loss has by now
   // lowered frequency by half of the hold.
-  if (disturbance.clear_index - onset > context.schedule.jump_count + 1 &&
-      context.bus.get_level_hz() > -context.schedule.hold_fall_hz / 2) {
+  const bool follows_fault = disturbance.has_cleared(context.schedule.jump_count);
+  if (follows_fault && context.bus.get_level_hz() > -context.schedule.hold_fall_hz / 2) {
     return std::nullopt;
   }
   const double mw = measure_peak_deficit_mw(context, disturbance);
   const double min_mw = ShedSchedule::undersized_share * context.get_standalone_mw();
   // A resistive fault or returning generation leaves frequency low too, but no deficit. A line's
   // opening lowers the load of some buses, but slows no rotor.
+  const bool has_opening = context.inputs.opening_index > onset;
+  const double swing_mw = has_opening ? 0 : measure_voltage_swing_mw(context, disturbance);
   const bool has_lasted =
-      context.inputs.opening_index > onset ||
-      measure_deficit_mw(context, disturbance, now - CutOffContract::overdue_count, now) >
-          lasting_share * mw;
-  if (!has_lasted || mw < min_mw ||
+      has_opening || measure_deficit_mw(context, disturbance, now - CutOffContract::overdue_count,
+                                        now) > lasting_share * mw;
+  if (!has_lasted || mw - swing_mw < min_mw ||
       context.measure_imbalance_mw(disturbance.clear_index, now) < min_mw / 2) {
     return std::nullopt;
   }

@@ -31,7 +31,7 @@ constexpr double screening_margin = 4;
 
 // Each onset starts this many losses, and this many other events.
 constexpr int onset_loss_count = 24;
-constexpr int onset_other_count = 16;
+constexpr int onset_other_count = 40;
 
 // In a gap, onsets and steps begin at this interval. No jump shows such an onset, so the logarithm
 // of its probability is this much lower.

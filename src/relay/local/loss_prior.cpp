@@ -69,7 +69,7 @@ EventSource make_source(const LossPrior& prior, int index, std::optional<std::ui
   const double gain = compute_inertia_ratio(prior, unit);
   const bool is_substitute = unit && !hypothesis.has_unit();
   return {&hypothesis,
-          &prior.model->incident_responses[index],
+          &prior.model->get_response(index),
           unit,
           {},
           static_cast<float>(gain),

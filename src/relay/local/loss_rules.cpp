@@ -18,6 +18,10 @@ constexpr double further_evidence = 3 * lasting_evidence;
 /// No fault reaches this. A low frequency at the end of the hold is worth as much.
 constexpr double conclusive_evidence = 3 * answered_evidence;
 
+/// The responses begin on a steady grid, and a jump in a swing is usually the reclosing of the line
+/// that caused it. A loss there has this much less evidence.
+constexpr double swing_evidence = further_evidence;
+
 /// A fleet that works sheds at least this share of a loss at once, unless it reserves all of it.
 constexpr double min_shed_share = 0.25;
 
@@ -93,7 +97,10 @@ class CandidateView {
     const bool is_awaited = compute_unshed_probability() > min_certainty &&
                             belief_.compute_quantile_mw(0.5) >
                                 (1 - 2 * size_error_share) * context_.get_standalone_mw();
-    if (is_confirmed && (is_awaited ? is_overdue() && is_lasting() : is_shed_too_small(evidence)) &&
+    if (is_confirmed &&
+        (is_awaited
+             ? is_overdue() && is_lasting() && (is_answerable(evidence) || !may_await_clearing())
+             : is_shed_too_small(evidence)) &&
         !may_batteries_cover()) {
       return LocalRule::whole;
     }
@@ -121,7 +128,7 @@ class CandidateView {
     const bool is_low = age_ >= Contract::held_count &&
                         context_.bus.get_low_count() > Contract::overdue_count &&
                         level_hz_ < -lead_ratio * context_.schedule.low_fall_hz;
-    return belief_.evidence +
+    return belief_.evidence - (context_.bus.was_swinging_before(onset_) ? swing_evidence : 0) +
            answered_evidence * (int{context_.inputs.opening_index > onset_} +
                                 int{context_.inputs.has_voltage_collapse}) +
            (is_low ? conclusive_evidence : 0);
@@ -166,6 +173,13 @@ class CandidateView {
            (is_likely(&LossExplanation::is_unit) && age_ >= Contract::urgent_overdue_count &&
             context_.bus.get_low_count() > 0 &&
             level_hz_ - fall_hz_per_s_ * overshoot_s < -2 * schedule.hold_fall_hz);
+  }
+
+  /// Whether there is time to see if backup protection has cleared a fault. An urgent loss leaves
+  /// none, because openings at different times can collapse the voltage of a weak area.
+  bool may_await_clearing() const {
+    return fall_hz_per_s_ < context_.schedule.urgent_hz_per_s && age_ < Contract::clear_count &&
+           !is_critical();
   }
 
   bool is_overdue() const {
@@ -249,7 +263,7 @@ double measure_dropped_mw(const RuleContext& context, const LossBelief& belief) 
       -context.measure_imbalance_mw(last - SampleIndex{2} * check_count, last - check_count);
   const double mw = surplus_mw - std::lerp(context.inputs.opened_mw, older_mw,
                                            belief.compute_mean(&LossExplanation::is_unit));
-  return mw > wander_share * context.header.load_mw() ? mw : 0;
+  return mw > ShedSchedule::wander_share * context.header.load_mw() ? mw : 0;
 }
 
 }  // namespace
@@ -284,11 +298,14 @@ std::optional<RuleResult> size_loss(const RuleContext& context, const LossBelief
     // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
     position_mw /= std::max(1.0, context.inputs.load_ratio);
   } else if (dropped_mw > 0) {
-    // One bus can take that return for a trip, but neither a shed nor a low frequency follows it.
-    const bool may_be_return =
-        belief.compute_mean(&LossExplanation::is_unit) < 0.5 ||
-        (belief.compute_mean(&LossExplanation::shed_share) < min_shed_share &&
-         context.inputs.opening_index < onset && context.bus.get_low_count() == 0);
+    // A fleet sheds nothing for that return, and it leaves frequency low only if governors have
+    // answered the drop. One of these signs confirms a trip, and any other loss needs both.
+    const bool is_shed = belief.compute_mean(&LossExplanation::shed_share) >= min_shed_share ||
+                         context.inputs.opening_index >= onset;
+    const bool is_low = context.bus.get_low_count() > 0;
+    const bool may_be_return = belief.compute_mean(&LossExplanation::is_unit) < 0.5
+                                   ? !(is_shed && is_low)
+                                   : !(is_shed || is_low);
     position_mw = mw = may_be_return ? 0 : std::min(mw, net_mw);
   }
   // A fleet that works has commanded the batteries, which precede rank 1.

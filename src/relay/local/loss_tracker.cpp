@@ -11,6 +11,7 @@ constexpr double candidate_evidence = -4;
 /// Whether a steady frequency has begun to fall. Beside large units a loss may show nothing else.
 bool has_begun_to_fall(const Trace& trace, SampleIndex now) {
   const SampleIndex earlier = now - ShedSchedule::max_fault_count;
+  trace.prefetch_points(earlier, earlier + 1);
   // The first test spares a quiet sample the medians.
   if (!(trace.get_point(earlier).deviation_hz - trace.get_point(now).deviation_hz >
             2 * max_wander_hz &&
@@ -28,10 +29,13 @@ bool has_begun_to_fall(const Trace& trace, SampleIndex now) {
 
 void LossTracker::add_sample(const BusMonitor& bus, SampleIndex step_index) {
   const SampleIndex now = bus.get_now();
-  if (jump_ && now - jump_->index >= ShedSchedule::standalone_count) {
+  // No rule sizes a loss that began before or just after missed samples. On an overloaded host, a
+  // filter for the jump of each gap would cause the next gap.
+  const bool follows_pause = bus.get_resumption_index() > now - ShedSchedule::max_fault_count;
+  if (jump_ && (follows_pause || now - jump_->index >= ShedSchedule::standalone_count)) {
     stop_filter();
   }
-  if (!jump_ &&
+  if (!jump_ && !follows_pause &&
       (bus.get_trace().get_point(now).is_jump || has_begun_to_fall(bus.get_trace(), now)) &&
       now - step_index > SampleIndex{2} * bus.get_schedule().get_settling_count()) {
     jump_ = {now, bus.get_frequency_sigma_hz(), bus.get_voltage_sigma_pu()};

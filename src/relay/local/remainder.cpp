@@ -11,11 +11,6 @@ constexpr double unexplained_probability = 0.03;
 /// The error that all relays share in the size of a loss with no unit, which no one of them sees.
 constexpr double common_size_sigma_share = 0.04;
 
-// The surplus of a loss with no unit depends on its bus, which a relay does not know. Its belief
-// therefore has this weight against the mean share of all buses.
-constexpr double unitless_surplus_weight = 0.4;
-constexpr double unitless_surplus_share = -0.06;
-
 /// Unstable simulations are left out of the training, so the surplus varies this much more.
 constexpr double surplus_sigma_ratio = 2;
 
@@ -36,11 +31,8 @@ WeightedRemainder update_remainder(const LossExplanation& loss, const PowerEstim
       loss.get_mw() - opened.mean_mw - others_mw,
       std::hypot(std::hypot(loss.size.sigma_mw, others_mw / std::numbers::sqrt2), opened.sigma_mw,
                  loss.unit ? 0 : common_size_sigma_share * loss.get_mw())};
-  const double surplus_mw = loss.unit ? loss.surplus.mean_mw
-                                      : std::lerp(unitless_surplus_share * loss.get_mw(),
-                                                  loss.surplus.mean_mw, unitless_surplus_weight);
   const PowerEstimate predicted{
-      expected.mean_mw - surplus_mw,
+      expected.mean_mw - loss.surplus.mean_mw,
       std::hypot(expected.sigma_mw, surplus_sigma_ratio * loss.surplus.sigma_mw,
                  std::hypot(progress.measured.sigma_mw, progress.error_share * loss.get_mw()))};
   return {expected.mean_mw + std::pow(expected.sigma_mw / predicted.sigma_mw, 2) *

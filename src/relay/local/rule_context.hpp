@@ -40,9 +40,6 @@ inline constexpr double lasting_evidence = 3;
 /// A conclusion that cannot be undone needs this probability.
 inline constexpr double min_certainty = 0.9;
 
-/// An imbalance within this share of the load is switching or the wander of demand.
-inline constexpr double wander_share = 0.01;
-
 /// A smaller share of a loss is further from the edge of the tolerance than a step's own error.
 inline constexpr double min_step_share = 0.035;
 

@@ -46,7 +46,7 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
       !incident.has_acted() || loss.dropped_mw > 0
           ? 0
           : std::min(context.measure_imbalance_mw(before - check_count, before),
-                     wander_share * context.header.load_mw());
+                     ShedSchedule::wander_share * context.header.load_mw());
 
   // Anything from none to all of the cheaper ranks may share a change of this feeder's load.
   const double load_change = (context.inputs.load_ratio - 1) / 2;
@@ -71,7 +71,7 @@ ShedProgress measure_progress(const RuleContext& context, SampleIndex first, boo
   return {{open_mw, open_sigma_mw},
           loss.sized_mw,
           {measured_mw - (is_first_check ? overshoot_share * open_mw : 0),
-           swing_error_per_s * context.bus.measure_swing_hz(first) *
+           swing_error_per_s * context.bus.measure_swing_hz(first, context.now) *
                incident.model.get_inertia(context.now)},
           is_first_check ? first_check_sigma : later_check_sigma,
           context.failed_share > 0 ? 0 : 1 - min_certainty};
@@ -83,10 +83,13 @@ bool shows_missed_shed(const RuleContext& context, double remainder_mw, double s
   if (context.incident.position_mw > 0) {
     return remainder_mw > std::max(max_fleet_remainder_share * size_mw, unshed_mw / 2);
   }
-  // An oscillation inside the steady band leaves no imbalance in two checks in a row.
+  // An oscillation leaves no imbalance in two checks in a row, and its median is in the steady
+  // band.
   const SampleIndex last = context.now - check_count;
+  const double median_hz =
+      context.bus.get_trace().find_median(&TracePoint::deviation_hz, last, context.now).value_or(0);
   return remainder_mw > std::max(max_fleet_remainder_share * size_mw, unshed_mw) &&
-         (context.bus.get_low_count() > 0 ||
+         (median_hz < -context.schedule.low_fall_hz ||
           (context.incident.loss.belief.evidence > lasting_evidence &&
            context.measure_imbalance_mw(last - check_count, last) > unshed_mw));
 }
@@ -146,7 +149,7 @@ std::optional<RuleResult> apply_recovery_rule(const RuleContext& context) {
   const double room_mw =
       (1 + recovery_excess_share) * incident.loss.exact_position_mw - incident.position_mw;
   RecoveryGoal goal = make_incident_goal(incident.loss.onset_index, now, room_mw);
-  goal.margin_hz += worst_swing_ratio * context.bus.measure_swing_hz(now - check_count);
+  goal.margin_hz += worst_swing_ratio * context.bus.measure_swing_hz(now - check_count, now);
   const double mw = incident.model.compute_recovery_mw(context.bus.get_trace(), first, goal);
   return RuleResult{LocalRule::recovery, incident.position_mw + mw};
 }

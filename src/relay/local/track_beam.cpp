@@ -1,5 +1,7 @@
 #include "relay/local/track_beam.hpp"
 
+#include "common/core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -42,8 +44,9 @@ constexpr double best_margin = 20;
 constexpr double class_margin = 14;
 constexpr double swing_margin = 12;
 
-// The most tracks of each class. Nothing ranks the losses of a gap until a few samples after it.
-constexpr std::size_t max_other_count = 40;
+// The most tracks of each class. Nothing ranks the losses of a gap until a few samples after it. A
+// fault fits its first samples loosely, and each one that is dropped becomes evidence for a loss.
+constexpr std::size_t max_other_count = 120;
 constexpr std::size_t max_loss_count = 80;
 constexpr std::size_t max_gap_loss_count = 500;
 constexpr int gap_ranking_count = 8;
@@ -120,8 +123,12 @@ void TrackBeam::add_sample(const TrackSample& sample, bool may_begin_step) {
       add_steps(*tracks_[index], sample);
     }
   }
-  for (const std::unique_ptr<ResponseTrack>& track : tracks_) {
-    track->add_sample(sample);
+  for (std::size_t index = 0; index < tracks_.size(); ++index) {
+    // The tracks leave the cache between samples.
+    if (index + 1 < tracks_.size()) {
+      prefetch_bytes(std::as_bytes(std::span(tracks_[index + 1].get(), 1)));
+    }
+    tracks_[index]->add_sample(sample);
   }
 }
 

@@ -1,11 +1,15 @@
 #include "relay/node/model_fetcher.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace zomara {
 
-ModelFetcher::ModelFetcher(FeederId feeder, std::shared_ptr<HostModelCache> cache)
+ModelFetcher::ModelFetcher(FeederId feeder, std::shared_ptr<HostModelCache> cache,
+                           double link_kbit_s)
     : cache_(std::move(cache)),
+      claim_wait_(from_seconds(to_seconds(max_claim_wait) *
+                               (link_kbit_s > 0 ? std::max(1.0, 256 / link_kbit_s) : 1))),
       poll_phase_(cache_ ? to_index(feeder) * sample_period % cache_poll_period : Duration{}) {}
 
 void ModelFetcher::set_hash(MonotonicTime now, const std::string& hash) {
@@ -42,7 +46,7 @@ std::shared_ptr<const ResponseModel> ModelFetcher::poll_model(Now now,
 
 bool ModelFetcher::claim_transfer(Now now) {
   if (!has_claimed_ && now.grid < cache_->get_claim_expiry(hash_) &&
-      now.monotonic - start_time_ < max_claim_wait) {
+      now.monotonic - start_time_ < claim_wait_) {
     return false;
   }
   if (!std::exchange(has_claimed_, true)) {

@@ -25,11 +25,12 @@ class ModelFetcher {
   static constexpr Duration claim_timeout = 800ms;
 
   /// A relay then ignores claims, so a cache that stores no model cannot keep it unarmed. A
-  /// transfer at 256 kbit/s takes half as long.
+  /// transfer at 256 kbit/s takes half as long, and on a slower link the wait is longer in
+  /// proportion.
   static constexpr Duration max_claim_wait = 14s;
 
   /// Without a `cache`, the relay fetches every model itself.
-  ModelFetcher(FeederId feeder, std::shared_ptr<HostModelCache> cache);
+  ModelFetcher(FeederId feeder, std::shared_ptr<HostModelCache> cache, double link_kbit_s = 0);
 
   /// Starts a transfer, unless `hash` is empty or was the argument of the previous call.
   void set_hash(MonotonicTime now, const std::string& hash);
@@ -49,6 +50,7 @@ class ModelFetcher {
 
   std::optional<ModelAssembler> assembler_;
   std::shared_ptr<HostModelCache> cache_;
+  Duration claim_wait_;
   Duration poll_phase_;
   MonotonicTime start_time_;
   MonotonicTime next_poll_time_;

@@ -88,7 +88,7 @@ class Relay::Implementation {
         load_filter_(config_.options.nominal_hz),
         steady_monitor_(config_.options),
         event_log_(config_.substation_feeders, breaker_index_, disk, disk_writer_),
-        model_fetcher_(config_.feeder, services_.model_cache),
+        model_fetcher_(config_.feeder, services_.model_cache, config_.options.link_kbit_s),
         block_(disk),
         shadow_(config_.options.start_in_shadow, disk) {
     check_disk_format(disk);
@@ -173,6 +173,8 @@ class Relay::Implementation {
   bool has_fresh_table(Now now) const {
     return table_.is_fresh(now.monotonic) && (has_model_ || !needs_model_);
   }
+
+  void set_summary_waiting(bool is_waiting) { protection_.set_summary_waiting(is_waiting); }
 
   bool is_urgent(Now now) const { return protection_.is_urgent(now); }
 
@@ -344,7 +346,12 @@ class Relay::Implementation {
 
   bool handle_chunk(Now now, const wire::ModelChunk& chunk) {
     const std::optional<std::string> content = model_fetcher_.add_chunk(now, chunk);
-    return !content || install_model(services_.parse_model(chunk.hash(), *content));
+    if (!content) {
+      return true;
+    }
+    std::shared_ptr<const ResponseModel> model =
+        services_.model_cache ? services_.model_cache->find_model(chunk.hash()) : nullptr;
+    return install_model(model ? std::move(model) : services_.parse_model(chunk.hash(), *content));
   }
 
   /// Returns false if `model` is null.
@@ -583,6 +590,10 @@ void Relay::handle_station_message(Now now, std::uint32_t topic, const wire::Mes
 
 void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& output) {
   implementation_->handle_write_completion(now, is_durable, output);
+}
+
+void Relay::set_summary_waiting(bool is_waiting) {
+  implementation_->set_summary_waiting(is_waiting);
 }
 
 void Relay::restore_settings(const DiskContents& disk) { implementation_->restore_settings(disk); }

@@ -80,6 +80,10 @@ class Relay {
   /// `now.grid` is the current time, not `sample.time`: their difference reveals a pause.
   void handle_sample(Now now, const Sample& sample, RelayOutput& output);
 
+  /// While `is_waiting`, samples cause no decision from the relay's own estimate. The driver sets
+  /// it for a backlog that precedes an unread summary, whose filter would only add to an overload.
+  void set_summary_waiting(bool is_waiting);
+
   void handle_message(Now now, NodeId sender, const wire::Message& message, RelayOutput& output);
 
   /// For a message that a neighbour has passed on under `topic`.

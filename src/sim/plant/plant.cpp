@@ -17,10 +17,21 @@
 namespace zomara {
 namespace {
 
-/// A change reaches the dynamics at the next multiple of `min_step`, which bounds the number of
-/// steps when thousands of breakers open.
+/// A change reaches the dynamics at the next multiple of `min_step`, or of `get_breaker_step`.
 constexpr Duration min_step = 100us;
 constexpr Duration max_step = 5ms;
+
+/// Thousands of breakers can open in one sample period, and a step takes about 0.3 us for each bus.
+/// With this resolution for them, the steps take a quarter of real time, up to 2,000 buses.
+Duration get_breaker_step(const Grid& grid) {
+  constexpr Duration step_per_bus = 1250ns;
+  for (const Duration step : {min_step, Duration(250us), Duration(500us), Duration(1250us)}) {
+    if (step >= step_per_bus * grid.buses.size()) {
+      return step;
+    }
+  }
+  return max_step / 2;
+}
 
 constexpr Duration secondary_control_freeze = 10s;
 
@@ -84,19 +95,19 @@ class Plant::Implementation {
   }
 
   void schedule_event(GridTime time, PlantEvent event) {
-    actions_.emplace(std::max(time, time_), [this, event = std::move(event)] {
+    schedule_action(std::max(time, time_), [this, event = std::move(event)] {
       std::visit([this](const auto& alternative) { apply_event(alternative); }, event);
     });
   }
 
   void command_breaker(GridTime arrival_time, const BreakerCommand& command) {
-    actions_.emplace(arrival_time, [=, this] { receive_command(arrival_time, command); });
+    schedule_breaker_action(arrival_time, [=, this] { receive_command(arrival_time, command); });
   }
 
   void command_unit(GridTime arrival_time, const UnitCommand& command) {
     if (to_index(command.unit) < grid_.units.size()) {
-      actions_.emplace(arrival_time + unit_actuators_.get_delay(arrival_time, command.unit),
-                       [=, this] { receive_unit_command(command); });
+      schedule_action(arrival_time + unit_actuators_.get_delay(arrival_time, command.unit),
+                      [=, this] { receive_unit_command(command); });
     }
   }
 
@@ -104,10 +115,10 @@ class Plant::Implementation {
     const GridTime sample_time = time_ + sample_period;
     while (!actions_.empty() && actions_.begin()->first < sample_time) {
       const auto action = actions_.extract(actions_.begin());
-      integrate_until(action.key());
-      action.mapped()();
+      integrate_until(action.key(), action.mapped().resolution);
+      action.mapped().apply();
     }
-    integrate_until(sample_time);
+    integrate_until(sample_time, min_step);
     advance_dispatch();
     advance_synchronizers();
     apply_unit_protection();
@@ -116,6 +127,19 @@ class Plant::Implementation {
 
  private:
   friend class Plant;
+
+  struct Action {
+    std::function<void()> apply;
+    Duration resolution;
+  };
+
+  void schedule_action(GridTime time, std::function<void()> apply, Duration resolution = min_step) {
+    actions_.emplace(time, Action{std::move(apply), resolution});
+  }
+
+  void schedule_breaker_action(GridTime time, std::function<void()> apply) {
+    schedule_action(time, std::move(apply), get_breaker_step(grid_));
+  }
 
   void start_dynamics(const std::vector<BreakerState>& breakers) {
     inputs_.injection_mw = settings_.source_mw;
@@ -140,13 +164,13 @@ class Plant::Implementation {
         1;
   }
 
-  void integrate_until(GridTime end_time) {
+  void integrate_until(GridTime end_time, Duration resolution) {
     time_ = std::max(time_, end_time);
     while (state_time_ < time_) {
       // A short step after a loss shows the phasor filter the jump of the voltages.
       const Duration step = std::exchange(has_power_step_, false) ? min_step : max_step;
       const GridTime previous_time = state_time_;
-      state_time_ = std::min(round_up(time_, min_step), round_up(state_time_ + min_step, step));
+      state_time_ = std::min(round_up(time_, resolution), round_up(state_time_ + min_step, step));
       inputs_.load_mw = loads_.get_bus_loads_mw();
       inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
       update_network();
@@ -277,7 +301,7 @@ class Plant::Implementation {
                                      state_.frequency_hz[to_index(grid_[unit].bus)])) {
       return;
     }
-    actions_.emplace(time_ + from_seconds(settings_.min_breaker_time_ms / 1000), [=, this] {
+    schedule_action(time_ + from_seconds(settings_.min_breaker_time_ms / 1000), [=, this] {
       if (dispatcher_.is_online(unit)) {
         record_.unit_commands.push_back({time_, unit, /*is_trip=*/true});
         apply_event(UnitTrip{unit});
@@ -297,7 +321,7 @@ class Plant::Implementation {
       return;
     }
     is_travelling_[index] = true;
-    actions_.emplace(arrival_time + breaker_times_[index], [=, this] {
+    schedule_breaker_action(arrival_time + breaker_times_[index], [=, this] {
       is_travelling_[index] = false;
       operate_breaker(arrival_time, command, /*is_commanded=*/true);
     });
@@ -355,7 +379,7 @@ class Plant::Implementation {
   void apply_event(const ShortCircuit& event) {
     network_.start_fault(event.fault, *dynamics_);
     has_power_step_ = true;
-    actions_.emplace(time_ + from_seconds(event.duration_s), [this, fault = event.fault] {
+    schedule_action(time_ + from_seconds(event.duration_s), [this, fault = event.fault] {
       network_.clear_fault(fault);
       has_power_step_ = true;
     });
@@ -409,7 +433,7 @@ class Plant::Implementation {
 
   void record_disturbance_edges(double duration_s) {
     record_measurements();
-    actions_.emplace(time_ + from_seconds(duration_s), [this] {
+    schedule_action(time_ + from_seconds(duration_s), [this] {
       sensors_.get_disturbances().remove_finished(time_);
       record_measurements();
     });
@@ -450,11 +474,11 @@ class Plant::Implementation {
   TelemetrySource telemetry_source_;
   GridTime start_time_;
   GridTime time_;
-  GridTime state_time_;  ///< `time_`, rounded up to a multiple of `min_step`.
+  GridTime state_time_;  ///< `time_`, rounded up to an action's resolution.
   bool has_power_step_ = false;
   double line_loss_ratio_ = 0;                            ///< To the load, at the start.
   std::vector<GridTime> secondary_control_resume_times_;  ///< By bus.
-  std::multimap<GridTime, std::function<void()>> actions_;
+  std::multimap<GridTime, Action> actions_;
   std::vector<Duration> breaker_times_;
   std::vector<bool> is_stuck_;
   std::vector<bool> is_travelling_;

@@ -1,13 +1,14 @@
 #include "sim/run_report/run_report.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <set>
 
 #include <fmt/core.h>
 
 #include "common/input/files.hpp"
 #include "coordinator/reports/report.hpp"
+#include "sim/verdict/incidents.hpp"
+#include "sim/verdict/island_history.hpp"
 
 namespace zomara {
 namespace {
@@ -15,7 +16,12 @@ namespace {
 constexpr double plotted_lead_s = 2;
 constexpr double max_plotted_duration_s = 60;
 
-void add_openings(IncidentReport& incident, const RunRecord& record, double start_s, double end_s) {
+void add_openings(IncidentReport& incident, const Grid& grid, const RunRecord& record,
+                  const RecordedIncident& recorded) {
+  const double start_s = recorded.start_s;
+  const auto is_in_island = [&](FeederId id) {
+    return contains_bus(recorded.island, grid[id].bus);
+  };
   std::map<std::pair<FeederId, std::uint32_t>, LogRow> entries;
   for (const LogRow& row : record.log) {
     entries[{row.feeder, row.operation_count}] = row;
@@ -24,7 +30,8 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
   // An old table can arm a feeder that an operator or an earlier incident has opened.
   std::map<std::uint32_t, bool> is_open;
   for (const BreakerRow& row : record.breakers) {
-    if (row.mode == TripMode::operator_command || row.time_s < start_s || row.time_s >= end_s) {
+    if (row.mode == TripMode::operator_command || row.time_s < start_s ||
+        row.time_s >= recorded.end_s || !is_in_island(row.feeder)) {
       is_open[to_index(row.feeder)] = row.operation == BreakerOperation::open;
       continue;
     }
@@ -38,7 +45,8 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
                                : incident.later_rankings[to_index(row.table_version)];
       for (const RankingRow& rank : record.rankings.at(row.table_version)) {
         ranking.push_back({rank.feeder,
-                           rank.state != RankingState::disarmed && !is_open[to_index(rank.feeder)],
+                           rank.state != RankingState::disarmed &&
+                               !is_open[to_index(rank.feeder)] && is_in_island(rank.feeder),
                            rank.mw});
       }
     }
@@ -46,10 +54,12 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
 }
 
 void add_unit_actions(IncidentReport& incident, const Grid& grid, const RunRecord& record,
-                      double start_s, double end_s) {
+                      const RecordedIncident& recorded) {
+  const double end_s = std::min(recorded.end_s, recorded.get_last_loss_s() + loss_recovery_s);
   std::map<UnitId, ReportedUnitAction> actions;
   for (const UnitCommandRow& row : record.unit_commands) {
-    if (row.time_s < start_s || row.time_s >= end_s) {
+    if (row.time_s < recorded.start_s || row.time_s >= end_s ||
+        !contains_bus(recorded.island, grid[row.unit].bus)) {
       continue;
     }
     ReportedUnitAction& action = actions[row.unit];
@@ -68,33 +78,39 @@ void add_unit_actions(IncidentReport& incident, const Grid& grid, const RunRecor
 }
 
 IncidentReport describe_incident(const Grid& grid, const RunRecord& record,
-                                 const IncidentSummary& summary, double end_s) {
+                                 const IncidentSummary& summary, const RecordedIncident& recorded) {
   const double start_s = summary.start_s;
   IncidentReport incident{fmt::format("Incident at {:.3f} s", start_s), summary.nadir_hz};
-  for (const std::optional<double>& relief_ms : summary.relief_ms) {
-    incident.title += relief_ms ? fmt::format(", relief in {:.0f} ms", *relief_ms) : ", no relief";
+  if (!summary.island.empty()) {
+    incident.title += " in " + summary.island;
   }
-  double last_loss_s = start_s;
-  for (const LossRow& row : record.losses) {
-    if (row.time_s >= start_s && row.time_s < end_s) {
-      incident.losses.push_back({row.time_s - start_s, row.source, row.mw});
-      last_loss_s = row.time_s;
+  for (std::size_t index = 0; index < summary.losses.size(); ++index) {
+    const LossRow& row = summary.losses[index];
+    const std::optional<double>& relief_ms = summary.relief_ms.at(index);
+    if (row.source == import_source && row.mw <= 0) {
+      incident.title += fmt::format(", surplus of {:.1f} MW", std::abs(row.mw));
+      continue;
     }
+    incident.title += relief_ms ? fmt::format(", relief in {:.0f} ms", *relief_ms) : ", no relief";
+    incident.losses.push_back(
+        {row.time_s - start_s, row.source == import_source ? "The import" : row.source, row.mw});
   }
-  for (const FrequencyRow& row : record.frequency) {
+  const IslandHistory islands(record);
+  for (const FrequencyRow& row : islands.get_frequency(recorded.get_bus())) {
     const double time_s = row.time_s - start_s;
-    if (time_s >= -plotted_lead_s && time_s <= max_plotted_duration_s && row.time_s < end_s) {
+    if (time_s >= -plotted_lead_s && time_s <= max_plotted_duration_s &&
+        row.time_s < recorded.end_s) {
       incident.trace.push_back({time_s, row.coi_hz, row.min_hz, row.max_hz});
     }
   }
   for (const FaultRow& row : record.faults) {
-    if (row.node.role == Role::relay && row.start_s < last_loss_s + 1 &&
+    if (row.node.role == Role::relay && row.start_s < recorded.get_last_loss_s() + 1 &&
         row.end_s > start_s - plotted_lead_s) {
       incident.known_faults[to_id<FeederId>(row.node.index)] = to_string(row.type);
     }
   }
-  add_openings(incident, record, start_s, end_s);
-  add_unit_actions(incident, grid, record, start_s, std::min(end_s, last_loss_s + loss_recovery_s));
+  add_openings(incident, grid, record, recorded);
+  add_unit_actions(incident, grid, record, recorded);
   return incident;
 }
 
@@ -117,12 +133,10 @@ void write_run_report(const std::filesystem::path& directory, const Scenario& sc
                                is_held ? PromiseState::held : PromiseState::broken,
                                is_held ? "" : violation->message});
   }
+  const std::vector<RecordedIncident> incidents = group_incidents(scenario, record);
   for (std::size_t index = 0; index < verdict.incidents.size(); ++index) {
-    const double end_s = index + 1 < verdict.incidents.size()
-                             ? verdict.incidents[index + 1].start_s
-                             : std::numeric_limits<double>::infinity();
     report.incidents.push_back(
-        describe_incident(*scenario.grid, record, verdict.incidents[index], end_s));
+        describe_incident(*scenario.grid, record, verdict.incidents[index], incidents.at(index)));
   }
   write_file(directory / "report.html",
              format_html_report(report, *scenario.grid, scenario.options));

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "common/allocator/huge_pages.hpp"
 #include "common/core/parallel.hpp"
 #include "common/protocol/line_positions.hpp"
 #include "common/protocol/telemetry_parts.hpp"
@@ -206,6 +207,7 @@ class Study {
 }  // namespace
 
 RunRecord run_study(const Scenario& scenario, const LogHandler& handle_log) {
+  enable_huge_pages();
   ModelSetCache models(get_available_core_count());
   return Study(scenario, models, handle_log).run_scenario();
 }

@@ -71,7 +71,9 @@ void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
                              summary_copy_count_, send_message);
   } else {
     for (const OutgoingMessage& outgoing : outbox) {
-      send_message(outgoing, {});
+      if (outgoing.fragment.is_last()) {
+        send_message(outgoing, {});
+      }
     }
   }
   outbox.clear();

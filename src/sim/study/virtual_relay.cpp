@@ -28,7 +28,8 @@ void VirtualRelay::start_process() {
     const Feeder& feeder = (*environment_.scenario.grid)[config_.feeder];
     auto& layout = environment_.station_buses[feeder.substation];
     layout = layout ? layout : allocate_station_bus();
-    station_bus_ = std::make_unique<StationBus>(layout, feeder.breaker_index);
+    station_bus_ = std::make_unique<StationBus>(layout, feeder.breaker_index,
+                                                config_.substation_feeders.size());
   }
 }
 

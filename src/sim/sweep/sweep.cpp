@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "common/allocator/huge_pages.hpp"
 #include "common/core/parallel.hpp"
 #include "common/input/files.hpp"
 #include "sim/simulator/external_dynamics.hpp"
@@ -40,6 +41,7 @@ ScenarioResult study_scenario(const SweepSettings& settings, const Scenario& sce
 
 void run_sweep(const Scenario& base, const SweepSettings& settings,
                const ResultHandler& handle_result) {
+  enable_huge_pages();
   ModelSetCache models;
   std::mutex result_mutex;
   std::atomic<std::size_t> next_index = 0;

@@ -165,10 +165,20 @@ double get_min_shed_mw(const RecordIndex& run, const RecordedIncident& incident,
                   get_limit_mw(deficit.mw, switched_mw + deficit.repeated_mw));
 }
 
-/// An over-shed counts after each loss, and an under-shed only after the last.
+/// True if the island of `incident` has no voltage just after `loss`, which no shed then answers.
+bool is_island_dead_after(const RecordIndex& run, const RecordedIncident& incident,
+                          const LossRow& loss) {
+  const double end_s = std::min(loss.time_s + loss_tolerance_s, incident.end_s);
+  const auto rows = run.get_frequency(loss.time_s, end_s, incident.get_bus());
+  return incident.island != nullptr && !rows.empty() && rows.back().max_hz == 0;
+}
+
+/// An over-shed counts after each loss, and an under-shed only after the last that leaves a
+/// machine running.
 void check_amount(const RecordIndex& run, const RecordedIncident& incident,
                   ViolationList& violations) {
   PartialDeficit deficit;
+  PartialDeficit live_deficit;
   const auto report_amount = [&](std::string_view kind, double shed_mw) {
     violations.add_violation(kind,
                              "incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",
@@ -185,7 +195,11 @@ void check_amount(const RecordIndex& run, const RecordedIncident& incident,
     if (const auto shed_mw = find_over_shed_mw(run, incident, deficit, until_s)) {
       report_amount("over_shed", *shed_mw);
     }
+    if (!is_island_dead_after(run, incident, loss)) {
+      live_deficit = deficit;
+    }
   }
+  deficit = live_deficit;
   // Feeders that replace a battery later must not count beside it.
   const double settled_s = get_settled_time_s(incident);
   const double battery_mw = get_battery_relief_mw(run, incident, settled_s);

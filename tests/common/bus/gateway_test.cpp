@@ -253,6 +253,26 @@ TEST_F(GatewayTest, TablesUseSharedMemoryAndOverflowToTheSocket) {
   EXPECT_THAT(receive_datagrams(relays[0]), SizeIs(2));
 }
 
+TEST_F(GatewayTest, BroadcastPassesBetweenFragmentsAndTheirMessageArrivesWithTheLast) {
+  const auto message = std::make_shared<wire::Message>();
+  message->mutable_table_slice()->set_slice(std::string(900, 's'));
+  constexpr std::uint8_t count = 3;
+  for (std::uint8_t index = 0; index < count; ++index) {
+    const std::string summary = send_to_relays(make_broadcast_message(index + 1));
+    buses[0].forward_control(now);
+    EXPECT_THAT(receive_shared(relays[0]), ElementsAre(summary));
+    Outbox outbox;
+    for (const NodeId id : relay_ids) {
+      outbox.push_back({id, message, {.index = index, .count = count}});
+    }
+    concentrators[0].send_messages(now, outbox);
+  }
+  EXPECT_EQ(concentrators[0].get_counters().sent.get_count(), count * (lane_count + 1));
+  buses[0].forward_control(now);
+  EXPECT_THAT(receive_shared(relays[0]), ElementsAre(message->SerializeAsString()));
+  EXPECT_THAT(receive_shared(relays.back()), testing::Contains(message->SerializeAsString()));
+}
+
 class FrameGatewayTest : public GatewayTest {
  protected:
   void send_report(std::size_t index) {
@@ -340,6 +360,19 @@ TEST_F(FrameGatewayTest, StormAddsNothingToAFrameAndOverflowsToTheSocket) {
     times.insert(report.sample_time);
   }
   EXPECT_THAT(times, SizeIs(60));
+}
+
+/// Studies rely on this, and charge no concentrator for a storm.
+TEST_F(FrameGatewayTest, TenfoldStormEndsAtItsHostEvenIfBothLanesPauseForFourSamples) {
+  LinkConditionsWriter(nodes.make_config(relay_ids[0]).runtime_directory).set_storm_factor(10);
+  for (int period = 0; period < 10; ++period) {
+    for (int index = 0; index < 5; ++index) {
+      advance_time(sample_period);
+      send_report(0);
+    }
+    EXPECT_THAT(receive_all(receiver), IsEmpty());
+    EXPECT_THAT(count_framed_reports(buses[0].gateway), ElementsAre(5));
+  }
 }
 
 TEST_F(FrameGatewayTest, SlowLinkGetsSeveralSamplesInEachFrame) {

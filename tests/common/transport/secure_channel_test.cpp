@@ -31,6 +31,23 @@ TEST_F(ChannelTest, DeliversBurstsInOrderWithEveryOffloadSetting) {
   }
 }
 
+TEST_F(ChannelTest, SendThreadsKeepTheOrderForEachDestination) {
+  SecureChannel relay = open_channel(relay_id);
+  SecureChannel coordinator = open_channel(coordinator_id);
+  std::vector<std::string> expected;
+  {
+    SecureChannel concentrator = open_channel(concentrator_id, {.send_thread_count = 3});
+    for (int index = 0; index < 150; ++index) {
+      expected.push_back(std::to_string(index));
+      concentrator.queue_payload(now, relay_id, expected.back());
+      concentrator.queue_payload(now, coordinator_id, expected.back());
+    }
+    concentrator.flush_payloads(now);
+  }
+  EXPECT_EQ(receive_all(relay), expected);
+  EXPECT_EQ(receive_all(coordinator), expected);
+}
+
 TEST_F(ChannelTest, OpenChannelAddsAPeerFromAnUpdate) {
   NodeConfig config = nodes.make_config(concentrator_id);
   config.peers.clear();

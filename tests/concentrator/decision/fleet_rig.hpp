@@ -58,10 +58,13 @@ class FleetRig {
       const std::vector<bool> is_failed = list_failed_relays();
       send_line_positions(now);
       send_readings(now, is_failed);
+      decision_durations_.emplace_back();
       // A frame that lacks a reading is taken at the second call.
       for (const GridTime time : {now, now + 3 * sample_period / 4}) {
         Outbox outbox;
+        const MonotonicTime start_time = std::chrono::steady_clock::now();
         monitor_.handle_timer(time, outbox);
+        decision_durations_.back() += std::chrono::steady_clock::now() - start_time;
         for (const wire::Message* previous = nullptr; const OutgoingMessage& item : outbox) {
           if (std::exchange(previous, item.message.get()) != item.message.get()) {
             largest_message_size_ = std::max(largest_message_size_, item.message->ByteSizeLong());
@@ -87,6 +90,9 @@ class FleetRig {
 
   const FleetMonitor& get_monitor() const { return monitor_; }
   const RunRecord& get_record() const { return record_; }
+
+  /// By sample: the real time that the monitor took, for benchmarks.
+  const std::vector<Duration>& get_decision_durations() const { return decision_durations_; }
 
   std::size_t get_largest_message_size() const { return largest_message_size_; }
 
@@ -218,7 +224,7 @@ class FleetRig {
   }
 
   void command_units(GridTime now, const Outbox& outbox) {
-    for (const auto& [destination, message] : outbox) {
+    for (const auto& [destination, message, fragment] : outbox) {
       if (const wire::UnitCommand& command = message->unit_command(); message->has_unit_command()) {
         plant_.command_unit(now + 2ms,
                             {UnitId{command.unit()}, command.is_trip(), command.offset_mw(),
@@ -283,6 +289,7 @@ class FleetRig {
   double pause_end_s_ = 0;
   wire::UnitTelemetry telemetry_;
   RunRecord record_;
+  std::vector<Duration> decision_durations_;
   std::size_t largest_message_size_ = 0;
 };
 

@@ -335,5 +335,18 @@ TEST(IncidentAccount, SizesATripWhileOneBusIsFrozen) {
   }
 }
 
+TEST(IncidentAccount, MeasuresNoRampBeforeASplitThatFollowsTheLastSample) {
+  TrackedGrid tracked;
+  tracked.run_until(event_time);
+  tracked.corrupt_frame = [](BusFrame& frame) { std::ranges::fill(frame.deviations_hz, NAN); };
+  tracked.run_until(event_time + 2s);
+  const SampleIndex onset = to_sample_index(tracked.plant.get_time());
+  ASSERT_GT(onset, tracked.estimator.get_newest_index() + count_samples(1s));
+  tracked.estimator.add_split({.first_index = onset, .size = {30, 1}});
+  tracked.run_until(event_time + 2100ms);
+  EXPECT_EQ(tracked.incident.released_mw, 30);
+  EXPECT_EQ(tracked.incident.earlier_mw, 0);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -3,6 +3,7 @@
 
 #include "common/input/grid_files.hpp"
 #include "concentrator/decision/fleet_rig.hpp"
+#include "sim/sweep/generator.hpp"
 
 namespace zomara {
 namespace {
@@ -16,12 +17,12 @@ constexpr std::string_view night_split =
 class IslandLoop : public testing::TestWithParam<bool> {
  protected:
   void run_events(std::string_view dispatch, std::string_view events, double duration_s = 14) {
-    FleetRig rig(
-        parse_scenario(fmt::format("duration_s = {}\ndispatch = '{}'\n"
-                                   "plant = {{line_status_share = {}}}\n"
-                                   "system = {{unit_meters = {}}}\nevent = [{}]",
-                                   duration_s, dispatch, line_status_share, GetParam(), events),
-                       "case.toml"));
+    FleetRig rig(parse_scenario(fmt::format("{}\nduration_s = {}\ndispatch = '{}'\n"
+                                            "plant = {{line_status_share = {}{}}}\n"
+                                            "system = {{unit_meters = {}}}\nevent = [{}]",
+                                            top_level_keys, duration_s, dispatch, line_status_share,
+                                            plant_keys, GetParam(), events),
+                                "case.toml"));
     if (false_line) {
       rig.add_false_position(*false_line, false_position_s);
     }
@@ -48,6 +49,8 @@ class IslandLoop : public testing::TestWithParam<bool> {
     return relief_ms;
   }
 
+  std::string top_level_keys;
+  std::string plant_keys;  ///< Each follows a comma.
   double line_status_share = 0;
   std::optional<std::uint32_t> false_line;  ///< It reads as open from `false_position_s` on.
   double false_position_s = 0;
@@ -217,6 +220,124 @@ TEST_P(IslandLoop, RejoinedGridShedsATripEverywhere) {
              "{at_s = 24, type = 'unit_trip', unit = 'G02'}",
              35);
   EXPECT_EQ(island_count, 1);
+}
+
+TEST_P(IslandLoop, SmallImportIsShedAtOnceOnlyInASmallIsland) {
+  run_events("night",
+             "{at_s = 2, type = 'line_trip', line = 'L10'},"
+             "{at_s = 2, type = 'line_trip', line = 'L12'},"
+             "{at_s = 2, type = 'line_trip', line = 'L44'}");
+  ASSERT_LT(verdict.incidents.at(1).deficit_mw, 3.5);
+  EXPECT_GT(verdict.incidents.at(1).shed_mw, 0);
+  EXPECT_GT(verdict.incidents.at(1).nadir_hz, 49.2);
+}
+
+TEST_P(IslandLoop, ImportOfAFallingSwingIsExtrapolatedToTheSplit) {
+  checks_promises = false;  // The exporting island collapses.
+  top_level_keys = "seed = 903000258";
+  plant_keys = ", load_voltage_exponent = 1.402";
+  run_events("night",
+             "{at_s = 2.578, type = 'line_trip', line = 'L22'},"
+             "{at_s = 2.578, type = 'line_trip', line = 'L42'},"
+             "{at_s = 3.844, type = 'line_trip', line = 'L24'}");
+  const IncidentSummary& importer = verdict.incidents.at(0);
+  EXPECT_NEAR(importer.shed_mw, importer.deficit_mw, 3);
+}
+
+TEST_P(IslandLoop, TroughOfTheExcitersOscillationIsNoVoltageCollapse) {
+  checks_promises = false;  // The exporting island collapses.
+  run_events("night",
+             "{at_s = 2.58, type = 'line_trip', line = 'L22'},"
+             "{at_s = 2.58, type = 'line_trip', line = 'L42'},"
+             "{at_s = 3.84, type = 'line_trip', line = 'L24'}");
+  const IncidentSummary& importer = verdict.incidents.at(0);
+  EXPECT_NEAR(importer.shed_mw, importer.deficit_mw, 3);
+}
+
+TEST_P(IslandLoop, SplitAtTheClearingOfADistantFaultIsShed) {
+  checks_promises = false;  // The only unit of the island has no governor.
+  top_level_keys = "seed = 903000018";
+  plant_keys = ", load_voltage_exponent = 1.331";
+  run_events("peak",
+             "{at_s = 3.557, type = 'short_circuit', substation = 'S31', duration_s = 0.076, "
+             "phases = 'line_to_ground', reactance_pu = 0.03},"
+             "{at_s = 3.633, type = 'line_trip', line = 'L31'},"
+             "{at_s = 3.633, type = 'line_trip', line = 'L40'}");
+  EXPECT_THAT(get_slowest_import_relief_ms(), testing::AllOf(testing::Gt(0), testing::Lt(500)));
+  EXPECT_FALSE(verdict.is_collapsed);
+}
+
+TEST_P(IslandLoop, UnmeteredGenerationDoesNotBiasTheImport) {
+  checks_promises = false;  // The source is lost while its island still has a surplus.
+  run_events("night",
+             fmt::format("{}, {{at_s = 13, type = 'generation_loss', substation = 'S03', mw = 30}}",
+                         night_split),
+             23.5);
+  const IncidentSummary& importer = verdict.incidents.at(1);
+  EXPECT_NEAR(importer.shed_mw, importer.deficit_mw, 0.1 * importer.deficit_mw);
+}
+
+TEST_P(IslandLoop, ExportingSubstationWithAFrozenMeterIsAnIsland) {
+  checks_promises = false;  // It collapses.
+  run_events("day",
+             "{at_s = 0.86, type = 'meter_fault', unit = 'G03', state = 'frozen'},"
+             "{at_s = 2.6, type = 'line_trip', line = 'L16'},"
+             "{at_s = 2.6, type = 'line_trip', line = 'L15'}");
+  EXPECT_LT(verdict.incidents.at(0).relief_ms.at(0).value(), 300);
+}
+
+TEST(IslandMembership, SubstationThatWasSilentAtTheSplitMovesToItsIslandOnceItIsHeard) {
+  Scenario scenario = generate_scenario(
+      Profile::splits, make_base_scenario({.assignments = {"unit_meters=false"}}), 903000334);
+  for (ScenarioEvent& event : scenario.events) {
+    event.duration_s = event.is_node_fault() ? 7 - event.at_s : event.duration_s;
+  }
+  for (const double duration_s : {6, 25}) {
+    scenario.duration_s = duration_s;
+    FleetRig rig(scenario);
+    rig.run_scenario();
+    std::ptrdiff_t misplaced_count = 0;
+    for (const IslandRow& island : rig.get_record().islands) {
+      misplaced_count += std::ranges::count_if(island.buses, [&](BusId bus) {
+        return rig.get_monitor().find_island(bus) != island.island;
+      });
+    }
+    EXPECT_EQ(misplaced_count, duration_s < 7 ? 1 : 0);
+  }
+}
+
+TEST(IslandFall, OvervoltageAfterTheCutIsNoFurtherLoss) {
+  FleetRig rig(generate_scenario(
+      Profile::splits, make_base_scenario({.assignments = {"unit_meters=false"}}), 903000146));
+  const IncidentSummary island = rig.run_scenario().incidents.at(1);
+  EXPECT_NEAR(island.shed_mw, island.losses.at(0).mw, 3);
+}
+
+TEST(KnownIssueIsland, SilentSubstationsDelayRelief) {
+  FleetRig rig(generate_scenario(Profile::splits, make_base_scenario({}), 903000797));
+  EXPECT_GT(rig.run_scenario().incidents.at(1).relief_ms.at(0).value(), 1500);
+}
+
+TEST(KnownIssueIsland, DeadIslandWithASilentSubstationIsMissed) {
+  FleetRig rig(generate_scenario(Profile::splits, make_base_scenario({}), 903000506));
+  rig.run_scenario();
+  ASSERT_FALSE(rig.get_record().islands.at(1).is_energized);
+  EXPECT_EQ(rig.get_monitor().get_island_count(), 1);
+}
+
+TEST(KnownIssueIsland, TripBeforeABalancedSplitIsFoundIsShedInBothIslands) {
+  FleetRig rig(generate_scenario(Profile::splits, make_base_scenario({}), 903000461));
+  const Verdict verdict = rig.run_scenario();
+  const IncidentSummary& healthy = verdict.incidents.at(0);
+  ASSERT_LT(healthy.deficit_mw, 5) << format_verdict(verdict);
+  EXPECT_GT(healthy.shed_mw, 10) << format_verdict(verdict);
+}
+
+TEST(KnownIssueIsland, PoleSlipPassesForASplit) {
+  FleetRig rig(generate_scenario(Profile::line_outage, make_base_scenario({}), 903000154));
+  rig.run_scenario();
+  ASSERT_THAT(rig.get_record().islands, testing::IsEmpty());
+  EXPECT_GT(rig.get_monitor().get_island_count(), 1);
 }
 
 TEST(IslandGrid, UnreadLoadIsByItsOwnBuses) {

@@ -36,10 +36,39 @@ TEST(SelectRank, ReservesSilentLoadWithinTheReachUntilItsTimeHasPassed) {
   EXPECT_EQ(select_rank(entries, {.target_mw = 40, .limit_mw = 44}).value().rank, 6);
 }
 
+TEST(SelectRank, CoversAMissingSubstationAndReplacesItWithinTheLimit) {
+  auto entries = make_entries({available, available, available, available});
+  entries[0].is_missing = true;
+  const CutSelection selection = select_rank(entries, {.target_mw = 20, .limit_mw = 30}).value();
+  EXPECT_EQ(selection.rank, 3);
+  EXPECT_EQ(selection.expected_mw, 20);
+  EXPECT_THAT(selection.excluded, testing::IsEmpty());
+  EXPECT_EQ(select_rank(entries, {.target_mw = 20, .limit_mw = 29}).value().rank, 2);
+}
+
+TEST(SelectRank, OnlyUnheardLoadPassesTheLimitAndOnlyUntilRelief) {
+  auto entries = make_entries({silent, available, available, available, available, available});
+  CutRequest request{
+      .target_mw = 50, .limit_mw = 35, .relief_mw = 25, .relief_limit_mw = 99, .reach_mw = 20};
+  EXPECT_EQ(select_rank(entries, request).value().rank, 4);
+  request.relief_mw = 50;
+  EXPECT_EQ(select_rank(entries, request).value().rank, 4);
+  request.relief_limit_mw = 39;
+  EXPECT_EQ(select_rank(entries, request).value().rank, 3);
+}
+
 TEST(SelectRank, ReplacesAStuckBreakerAtOnce) {
   const auto entries = make_entries({open, stuck, available, available});
   EXPECT_EQ(select_rank(entries, {.target_mw = 20, .limit_mw = 22, .reach_mw = 20}).value().rank,
             3);
+}
+
+TEST(SelectRank, ListsStuckBreakersApartFromSilentOnes) {
+  const auto entries = make_entries({silent, stuck, available, available});
+  const wire::IncidentSummary summary =
+      make_summary(select_rank(entries, {.target_mw = 20, .limit_mw = 22}).value());
+  EXPECT_THAT(summary.excluded_feeders(), testing::ElementsAre(0, 1));
+  EXPECT_THAT(summary.stuck_feeders(), testing::ElementsAre(1));
 }
 
 TEST(SelectRank, FillsTheRanksBelowARelaysOwnOpeningOnlyWithinTheOrderLimit) {

@@ -65,6 +65,74 @@ TEST_P(StepClassification, OpensNothingForASeriesOfSags) {
       HoldsPromises());
 }
 
+TEST_P(StepClassification, OpensNothingInTheTroughsOfALargeOscillation) {
+  for (const double period_s : {1.2, 2.0}) {
+    EXPECT_THAT(
+        run_events(fmt::format("{{at_s = 1, type = 'forced_oscillation', substation = "
+                               "'S35', amplitude_hz = 0.6, period_s = {}, duration_s = 12}}",
+                               period_s),
+                   GetParam()),
+        HoldsPromises())
+        << period_s;
+  }
+}
+
+TEST(StepClassificationWithMeters, ShedsForUnitsThatSlipPolesOnceTheyHaveTripped) {
+  // G01 and G02 slip poles from 3.4 s, and their buses' voltages are too low to measure their MW.
+  // Their own protection trips them.
+  FleetRig rig(parse_scenario(
+      "seed = 721020009\nduration_s = 6\ndispatch = 'peak'\nevent = ["
+      "{at_s = 2.269, type = 'short_circuit', substation = 'S04', phases = 'line_to_line', "
+      "resistance_pu = 0.249, reactance_pu = 0.079, duration_s = 0.079},"
+      "{at_s = 2.348, type = 'line_trip', line = 'L03'}]",
+      "case.toml"));
+  rig.run_scenario();
+  const RunRecord& record = rig.get_record();
+  ASSERT_FALSE(record.losses.empty() || record.breakers.empty());
+  EXPECT_GT(record.breakers.front().command_time_s, record.losses.front().time_s);
+  const auto trip = std::ranges::find(record.losses, "G01", &LossRow::source);
+  ASSERT_NE(trip, record.losses.end());
+  double shed_mw = 0;
+  for (const BreakerRow& row : record.breakers) {
+    shed_mw += row.time_s < trip->time_s + 0.4 ? row.mw : 0;
+  }
+  EXPECT_NEAR(shed_mw, 290, 30);
+  EXPECT_GT(record.frequency.back().min_hz, 48);
+}
+
+TEST_P(StepClassification, TakesTwoCloseJumpsForNoOscillation) {
+  EXPECT_THAT(run_events("{at_s = 1.136, type = 'load_step', substation = 'S24', mw = -56},"
+                         "{at_s = 2.51, type = 'load_step', substation = 'S24', mw = 56}," +
+                             format_loss(2.542, "S36", 98),
+                         GetParam()),
+              HoldsPromises());
+}
+
+TEST_P(StepClassification, SizesSimultaneousLossesAtTwoBusesWithoutTheirLineLosses) {
+  const Verdict verdict = run_events(
+      format_loss(1.502, "S01", 68) + "," + format_loss(1.515, "S21", 65), GetParam(), "night");
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_NEAR(verdict.incidents.at(0).shed_mw, 133, 8);
+}
+
+TEST_P(StepClassification, ShedsATripAtASilentStationByItsSize) {
+  const Verdict verdict = run_events(
+      "{at_s = 1.51, type = 'crash', relays = 'substation:S02'},"
+      "{at_s = 1.51, type = 'unit_trip', unit = 'G02'}",
+      GetParam());
+  ASSERT_THAT(verdict, HoldsPromises());
+  EXPECT_LT(get_relief_ms(verdict), 200);
+}
+
+TEST_P(StepClassification, AFaultAfterAShedIsNoVoltageCollapse) {
+  // The fault's first sample is one at which the need of the voltage is evaluated.
+  EXPECT_THAT(run_events("{at_s = 1.512, type = 'unit_trip', unit = 'G11'},"
+                         "{at_s = 2.77, type = 'short_circuit', substation = 'S11', "
+                         "phases = 'line_to_ground', duration_s = 0.119}",
+                         GetParam(), "night"),
+              HoldsPromises());
+}
+
 TEST_P(StepClassification, OpensNothingForTheLossesThatAnOpenLineAdds) {
   EXPECT_THAT(run_events("{at_s = 1.5, type = 'short_circuit', substation = 'S16', "
                          "duration_s = 0.07}, {at_s = 1.57, type = 'line_trip', line = 'L16'}",

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/input/grid_files.hpp"
+
 namespace zomara {
 namespace {
 
@@ -17,6 +19,28 @@ TEST(LineNetwork, MatchesTheClosedFormOfOneLine) {
   const Eigen::VectorXcd exports_mva =
       network.compute_exports_mva(angles_rad, Eigen::Vector2d(1, 1));
   EXPECT_NEAR(exports_mva.sum().real() / exports_mva.sum().imag(), 0.2, 1e-9);
+}
+
+TEST(LineNetwork, BatchOfFlowsEqualsEachFlowAlone) {
+  const Grid grid = load_grid();
+  const LineNetwork network(grid, {});
+  const auto bus_count = std::ssize(grid.buses);
+  const Eigen::VectorXd loads_mw = Eigen::VectorXd::LinSpaced(bus_count, 1, 20);
+  std::vector<Eigen::VectorXd> voltages_pu(5);
+  std::vector<LineNetwork::FlowInput> inputs;
+  for (int index = 0; index < std::ssize(voltages_pu); ++index) {
+    voltages_pu[index] = Eigen::VectorXd::LinSpaced(bus_count, 0.2 * index, 1);
+    inputs.push_back({-loads_mw.cast<std::complex<double>>(), &loads_mw, &voltages_pu[index]});
+    inputs.back().injections_mva[index] += std::complex(400.0, 50.0);
+  }
+  const std::vector<LineNetwork::Flow> flows = network.solve_flows(inputs);
+  ASSERT_EQ(flows.size(), inputs.size());
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    const LineNetwork::Flow expected = network.solve_flows({&inputs[index], 1}).at(0);
+    EXPECT_GT(expected.losses_mw, 0);
+    EXPECT_EQ(flows[index].losses_mw, expected.losses_mw);
+    EXPECT_EQ(flows[index].angles_rad, expected.angles_rad);
+  }
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ TEST(TripScore, SurplusExcludesATripUnlessLoadHasDroppedElsewhere) {
 
 TEST(TripScore, PassiveBusMakesATripCertainAtOnce) {
   const PowerStep step{.has_pickup = true};
-  TripScore best{.zone_log_odds = 4, .is_explained = true};
+  TripScore best{.zone_log_odds = 5, .is_explained = true};
   EXPECT_TRUE(is_trip_certain(step, {.age = 3}, best, {}, schedule));
   EXPECT_FALSE(is_trip_certain(step, {.age = 3}, best, {.zone_log_odds = 2}, schedule));
   best.may_hold_onset = true;
@@ -53,12 +53,34 @@ TEST(TripScore, SizeAloneWaitsForPrimaryProtection) {
 
 TEST(TripScore, LargeTripThatItsZoneIsSlowToShowOutlastsAnyFault) {
   const PowerStep step{.has_pickup = true};
-  const TripScore best{.zone_log_odds = 4, .size_log_odds = 6, .is_explained = true};
+  const TripScore best{.zone_log_odds = 5, .size_log_odds = 6, .is_explained = true};
   EXPECT_TRUE(is_trip_certain(step, {.age = 3, .load_share = 0.3}, best, {}, schedule));
   EXPECT_FALSE(is_trip_certain(step, {.age = 8, .load_share = 0.3}, best, {}, schedule));
   EXPECT_TRUE(is_trip_certain(step, {.age = 26, .load_share = 0.3}, best, {}, schedule));
   EXPECT_TRUE(
       is_trip_certain(step, {.age = 8, .is_hidden = true, .load_share = 0.3}, best, {}, schedule));
+}
+
+TEST(TripScore, TripInADeepDipOutlastsAnyFault) {
+  const PowerStep step{.has_pickup = true, .has_fault_dip = true};
+  const TripScore best{.zone_log_odds = 20, .size_log_odds = 6, .is_explained = true};
+  EXPECT_FALSE(is_trip_certain(step, {.age = 25}, best, {}, schedule));
+  EXPECT_TRUE(is_trip_certain(step, {.age = 26}, best, {}, schedule));
+}
+
+TEST(TripScore, OnlyItsZoneTellsATripFromReturningLoad) {
+  const PowerStep step{.has_pickup = true, .may_be_return = true};
+  TripScore best{.zone_log_odds = 1, .size_log_odds = 6, .is_explained = true};
+  EXPECT_FALSE(is_trip_certain(step, {.age = 26}, best, {}, schedule));
+  best.zone_log_odds = 5;
+  EXPECT_TRUE(is_trip_certain(step, {.age = 6}, best, {}, schedule));
+}
+
+TEST(TripScore, TripThatStoppedInvertersExplainNeedsGrowingOdds) {
+  const PowerStep step{.follows_fault = true, .supply_mw = 110};
+  const TripScore best{.log_odds = 20, .zone_log_odds = 12, .output_mw = 70, .is_explained = true};
+  EXPECT_TRUE(is_trip_certain(step, {.age = 10}, best, {}, schedule));
+  EXPECT_FALSE(is_trip_certain(step, {.age = 20}, best, {}, schedule));
 }
 
 TEST(TripScore, TripAfterAFaultNeedsItsZoneAndItsSize) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "common/input/grid_files.hpp"
 #include "concentrator/facts/report_merger.hpp"
 
@@ -71,6 +73,60 @@ TEST_F(FrameBuilderTest, ReleasesACompleteFrameAtOnceAndAnIncompleteOneWhenOverd
   EXPECT_EQ(take_frame(start_time + 2 * sample_period).value().buses.index, first_index + 1);
   add_reading(first_index + 1, 1);
   EXPECT_FALSE(take_frame(start_time + 3 * sample_period));
+}
+
+TEST_F(FrameBuilderTest, RelaysThatStartLateCauseNoStepOfTheTabledLoad) {
+  constexpr float load_share = 0.5;
+  double expected_mw = 0;
+  for (const Feeder& feeder : grid.feeders) {
+    expected_mw += load_share * feeder.peak_mw;
+  }
+  // One more substation starts at each sample. A table has the loads that were heard before it.
+  for (std::uint32_t count = 10; count <= grid.substations.size(); ++count) {
+    const SampleIndex index = first_index + count;
+    const auto slice = std::make_shared<wire::TableSlice>();
+    slice->mutable_header()->set_planned_ns(to_nanoseconds(to_sample_time(index)));
+    for (std::uint32_t substation = 0; substation < grid.substations.size(); ++substation) {
+      wire::SubstationReading reading = make_reading(index, substation);
+      const std::vector<FeederId>& feeders = grid.substations[substation].feeders;
+      reading.set_reporters((std::uint64_t{1} << feeders.size()) - 1);
+      reading.clear_loads_mw();
+      for (const FeederId feeder : feeders) {
+        // The late substations differ from the early ones.
+        const double share = load_share * (substation < 10 ? 1 : substation % 2 == 0 ? 0.8 : 1.2);
+        reading.add_loads_mw(static_cast<float>(share * grid[feeder].peak_mw));
+        wire::TableRow& row = *slice->add_rows();
+        row.set_feeder(to_index(feeder));
+        row.set_load_mw(substation + 5 < count ? *reading.loads_mw().rbegin() : 0);
+      }
+      if (substation < count) {
+        ledger.add_reading(to_sample_time(index), reading);
+        frames.add_reading(to_sample_time(index), 0, reading);
+      }
+    }
+    ledger.add_rows(slice);
+    const GridFrame frame = take_frame(to_sample_time(index) + sample_period).value();
+    EXPECT_NEAR(std::reduce(frame.tabled_mw.begin(), frame.tabled_mw.end()), expected_mw, 0.1)
+        << count;
+  }
+}
+
+TEST_F(FrameBuilderTest, OnlyOneFrameWaitsForAFewSubstationsThatStop) {
+  constexpr Duration delay = 45ms;
+  for (const std::uint32_t stopped_count : {4, 20}) {
+    frames = FrameBuilder(grid);
+    for (SampleIndex index = first_index - 10; index <= first_index + 3; ++index) {
+      const GridTime now = to_sample_time(index) + delay;
+      for (std::uint32_t substation = index < first_index ? 0 : stopped_count;
+           substation < grid.substations.size(); ++substation) {
+        frames.add_reading(now, 0, make_reading(index, substation));
+      }
+      const bool is_prompt = take_frame(now).has_value();
+      const bool is_expected = index < first_index || (index > first_index && stopped_count == 4);
+      EXPECT_TRUE(index < first_index - 2 || is_prompt == is_expected) << index;
+      take_frame(now + 15ms);
+    }
+  }
 }
 
 TEST_F(FrameBuilderTest, OneSlowSubstationDoesNotDelayEveryFrame) {

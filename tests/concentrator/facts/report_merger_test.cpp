@@ -24,7 +24,7 @@ class ReportMergerTest : public testing::Test {
                          .protection = {.is_sample_valid = true}},
                         false, NAN);
     }
-    return merger.take_changed_readings().at(0);
+    return merger.take_changed_readings().front();
   }
 
   Grid grid = load_grid();

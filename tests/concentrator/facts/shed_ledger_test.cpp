@@ -192,13 +192,14 @@ TEST_F(ShedLedgerTest, ARelayThatIsHeardAgainCorrectsItsLoad) {
   reading.set_voltage_pu(1);
   reading.add_loads_mw(2);
   report_for(20ms);
+  const double first_correction_mw = ledger.get_correction_mw(SubstationId{0});
   now += 11s;
   EXPECT_NEAR(get_entry().change_mw, 0.4, 0.01);
   reading.set_loads_mw(0, -1);
   report_for(20ms);
   EXPECT_EQ(get_entry().load_mw, -1);
   EXPECT_EQ(get_entry().change_mw, 0);
-  EXPECT_EQ(ledger.get_correction_mw(SubstationId{0}), 3);
+  EXPECT_EQ(ledger.get_correction_mw(SubstationId{0}) - first_correction_mw, 3);
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-zomara_add_test(concentrator zomara::concentrator zomara::input zomara::transport)
+zomara_add_test(concentrator zomara::concentrator zomara::fleet_decision zomara::input zomara::transport)

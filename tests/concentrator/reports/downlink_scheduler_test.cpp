@@ -40,7 +40,8 @@ class DownlinkSchedulerTest : public testing::Test {
   }
 
   void transmit_outbox(const Outbox& outbox) {
-    links.transmit_messages(now, {.kbit_s = link_kbit_s}, {Role::concentrator}, outbox, 1,
+    links.transmit_messages(now, {.kbit_s = link_kbit_s, .loss_percent = loss_percent},
+                            {Role::concentrator}, outbox, 1,
                             [&](const OutgoingMessage& outgoing, Duration delay) {
                               max_delay = std::max(max_delay, delay);
                               if (outgoing.destination.index == 0) {
@@ -61,6 +62,7 @@ class DownlinkSchedulerTest : public testing::Test {
   DownlinkScheduler scheduler{grid, 256};
   SubstationLinks links{grid, 1};
   double link_kbit_s = 256;
+  double loss_percent = 0;
   GridTime now{1000s};
   std::vector<Body> sent_bodies;
   Duration max_delay{};
@@ -118,18 +120,58 @@ TEST_F(DownlinkSchedulerTest, StandbySendsAModelOnlyIfTheRelayMakesNoProgress) {
   EXPECT_THAT(sent_bodies, ElementsAre(Body::kModelChunk));
 }
 
-using KnownIssueDownlink = DownlinkSchedulerTest;
+TEST_F(DownlinkSchedulerTest, PrimaryAndStandbyTogetherFormNoQueue) {
+  DownlinkScheduler other(grid, link_kbit_s);
+  other.set_role(SubstationId{0}, SenderRole::standby);
+  for (int step = 0; step < 4000; ++step) {
+    for (int sender = 0; sender < 2; ++sender) {
+      if (step % 4 == 0) {
+        send_message(make_chunk());
+      }
+      if (step % 8 == 0) {
+        send_message(make_summary({}));
+      }
+      Outbox outbox;
+      scheduler.release_messages(now, outbox);
+      transmit_outbox(outbox);
+      std::swap(scheduler, other);
+    }
+    now += 5ms;
+  }
+  EXPECT_GT(max_delay, 40ms) << "the standby has sent nothing";
+  EXPECT_LT(max_delay, 80ms);
+}
 
 /// The order allows 140 ms, and breakers differ by 30 ms.
-TEST_F(KnownIssueDownlink, RoundWaitsTooLongBehindATableAt64KbitS) {
-  link_kbit_s = 64;
-  const auto slice = std::make_shared<wire::Message>();
-  slice->mutable_table_slice()->set_slice(std::string(900, 't'));
-  send_message(slice);
-  run_for(15ms);
-  max_delay = {};
-  send_message(make_summary(now));
-  EXPECT_GT(max_delay, 110ms);
+TEST_F(DownlinkSchedulerTest, RoundPassesBetweenTheFragmentsOfATable) {
+  for (const auto& [kbit_s, limit] : {std::pair(64.0, 80ms), std::pair(256.0, 20ms)}) {
+    link_kbit_s = kbit_s;
+    scheduler = DownlinkScheduler(grid, kbit_s);
+    for (Duration offset = 0ms; offset < 250ms; offset += 5ms) {
+      const auto slice = std::make_shared<wire::Message>();
+      slice->mutable_table_slice()->set_slice(std::string(900, 't'));
+      send_message(slice);
+      run_for(offset);
+      max_delay = {};
+      sent_bodies.clear();
+      send_message(make_summary(now));
+      EXPECT_LT(max_delay, limit);
+      run_for(1s);
+      EXPECT_TRUE(offset > 15ms || sent_bodies.back() == Body::kTableSlice);
+    }
+  }
+}
+
+TEST_F(DownlinkSchedulerTest, LostFragmentLosesItsMessage) {
+  constexpr int message_count = 400;
+  loss_percent = 20;
+  for (int index = 0; index < message_count; ++index) {
+    const auto slice = std::make_shared<wire::Message>();
+    slice->mutable_table_slice()->set_slice(std::string(900, 't'));
+    send_message(slice);
+    run_for(100ms);
+  }
+  EXPECT_NEAR(sent_bodies.size(), message_count * std::pow(0.8, 3), 30);
 }
 
 TEST_F(DownlinkSchedulerTest, UnlimitedLinkPassesEverything) {

@@ -250,7 +250,7 @@ class ApiCluster {
   }
 
   void obey_close_orders(const Outbox& outbox) {
-    for (const auto& [destination, message] : outbox) {
+    for (const auto& [destination, message, fragment] : outbox) {
       if (wire::SwitchOrder order;
           order.ParseFromString(message->switch_order().order()) && order.is_close()) {
         breakers[order.feeder()].is_open = false;
@@ -259,7 +259,7 @@ class ApiCluster {
   }
 
   void deliver_messages(const Node& sender, const Outbox& outbox) {
-    for (const auto& [destination, message] : outbox) {
+    for (const auto& [destination, message, fragment] : outbox) {
       if (destination.role == Role::coordinator && destination.index < nodes_.size()) {
         Node& node = nodes_[destination.index];
         node.coordinator.handle_message(

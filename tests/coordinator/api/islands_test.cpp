@@ -55,6 +55,16 @@ TEST_F(IslandsApi, EachIslandHasItsOwnFrequencyUnitsAndReserve) {
   EXPECT_EQ(send_request(make_read("/restore?island=S41")).status, 400);
 }
 
+TEST_F(IslandsApi, CoverageIsUnknownAfterASplitWithNoLineStatus) {
+  simulate_coverage();
+  EXPECT_EQ(read_json("/coverage")["items"][0]["state"], "covered");
+  report_islands(1s);
+  const Json coverage = read_json("/coverage");
+  EXPECT_THAT(coverage["unknown_reason"].dump(), HasSubstr("split"));
+  EXPECT_EQ(coverage["items"][0]["state"], "unknown");
+  EXPECT_EQ(coverage["contingencies"][0]["state"], "unknown");
+}
+
 TEST_F(IslandsApi, DeadAreaCountsEveryCustomerOnceAndLeavesTheTable) {
   const double load_mw = read_json("/status")["table"]["load_mw"];
   open_breaker(grid.substations.back().feeders.front());

@@ -103,7 +103,9 @@ struct OpenApi : testing::Test, ApiCluster {
 };
 
 TEST_F(OpenApi, ListsExactlyTheRoutesAndTheirQueryParameters) {
-  std::map<std::string, std::set<std::string>> served;
+  // `OidcService` answers these in front of the routes.
+  std::map<std::string, std::set<std::string>> served = {
+      {"get/api/v1/sign-in", {}}, {"post/api/v1/sign-in", {}}, {"post/api/v1/sessions", {}}};
   for (const Route& route : make_api_routes()) {
     served[to_lower_case(route.method) + route.path] = {route.query_names.begin(),
                                                         route.query_names.end()};

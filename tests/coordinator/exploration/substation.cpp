@@ -137,7 +137,7 @@ void ExploredSubstation::perform_output(Now now, std::uint32_t feeder, RelayOutp
     add_report(output.report->report);
   }
   const wire::Message* previous = nullptr;
-  for (const auto& [destination, message] : output.messages) {
+  for (const auto& [destination, message, fragment] : output.messages) {
     if (std::exchange(previous, message.get()) != message.get() && message->has_log_append()) {
       messages_.push_back(*message);
     }

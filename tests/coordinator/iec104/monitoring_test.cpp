@@ -3,6 +3,7 @@
 #include "common/core/random.hpp"
 #include "common/input/files.hpp"
 #include "coordinator/iec104/station_fixture.hpp"
+#include "coordinator/node/alarm_monitor.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace zomara::iec104 {
@@ -170,14 +171,20 @@ TEST_F(MonitoringTest, RestartedCoordinatorReplaysEventsAndAlarmsFromTheStore) {
   run_for(2s);
   const TestConnection& second = open_connection(1);
   EXPECT_THAT(list_event_feeders(second), ElementsAre(0, 1, 1));
-  std::vector<float> load_shed_states;
-  for (const ReceivedObject& event : second.list_objects(30)) {
-    if (event.address == 201) {
-      load_shed_states.push_back(event.value);
+  const auto list_load_shed_states = [](const TestConnection& connection) {
+    std::vector<float> states;
+    for (const ReceivedObject& event : connection.list_objects(30)) {
+      if (event.address == 201) {
+        states.push_back(event.value);
+      }
     }
-  }
-  EXPECT_THAT(load_shed_states, ElementsAre(1, 0, 1, 0));
-  EXPECT_THAT(list_event_feeders(open_connection(1, read_only_master)), ElementsAre(0, 0, 1, 1));
+    return states;
+  };
+  EXPECT_THAT(list_load_shed_states(first), ElementsAre(1));
+  EXPECT_THAT(list_load_shed_states(second), ElementsAre(0, 1, 0));
+  const TestConnection& other = open_connection(1, read_only_master);
+  EXPECT_THAT(list_event_feeders(other), ElementsAre(0, 0, 1, 1));
+  EXPECT_THAT(list_load_shed_states(other), ElementsAre(1, 0, 1, 0));
 }
 
 TEST_F(MonitoringTest, NoEventIsLostInRandomFailovers) {
@@ -217,6 +224,8 @@ TEST_F(MonitoringTest, NoEventIsLostInRandomFailovers) {
 
 TEST_F(MonitoringTest, ArchiveOfTheLogNeitherRepeatsNorHidesEvents) {
   TestConnection& master = open_connection(1);
+  open_connection(1, read_only_master);
+  open_connection(1, wrong_role_master);
   open_breakers(0, 3);
   run_for(1s);
   close_breaker(FeederId{0});
@@ -267,37 +276,42 @@ TEST_F(AlarmSpreadTest, RestartedCoordinatorReplaysTheFirstRaising) {
   EXPECT_EQ(replayed_tags, live_tags);
 }
 
-using KnownIssueIec104 = AlarmSpreadTest;
-
-TEST_F(KnownIssueIec104, RestartKeepsOnlyTheFirstAndLastOfQuickRaisings) {
+TEST_F(AlarmSpreadTest, RestartedCoordinatorReplaysEachOfQuickRaisings) {
   spread_alarm_and_restart(3);
-  ASSERT_EQ(live_tags.size(), 3);
-  EXPECT_THAT(replayed_tags, ElementsAre(live_tags[0], live_tags[2]));
+  EXPECT_EQ(live_tags.size(), 3);
+  EXPECT_EQ(replayed_tags, live_tags);
 }
 
-TEST_F(KnownIssueIec104, RestartLosesUnacknowledgedEventsThatWereArchived) {
+TEST_F(AlarmSpreadTest, ArchiveKeepsUnacknowledgedEventsForARestartedCoordinator) {
+  run_for(2s);
   open_breakers(0, 2);
   run_for(1s);
   close_breaker(FeederId{0});
   run_for(70s);
-  send_command("/trim", {{"before_s", to_seconds(now.grid.time_since_epoch()) - 61}});
+  EXPECT_EQ(
+      send_command("/trim", {{"before_s", to_seconds(now.grid.time_since_epoch()) - 61}})["reason"],
+      "events_undelivered");
   restart_last_server();
   run_for(2s);
-  EXPECT_EQ(std::ranges::count(list_event_feeders(open_connection(1)), 0), 0);
+  EXPECT_EQ(std::ranges::count(list_event_feeders(open_connection(1)), 0), 2);
 }
 
-TEST_F(KnownIssueIec104, RestartLosesAnAlarmThatWasCommittedOverAMinuteLate) {
-  const auto count_replayed_events = [&](Duration commit_delay) {
+TEST_F(AlarmSpreadTest, ReplayFollowsTheTimeOfAnAlarmsWrite) {
+  const auto count_replayed_events = [&](Duration raised_age, Duration written_age) {
+    AlarmMonitor monitor;
+    monitor.set_conditions(now.grid - raised_age,
+                           {{.id = "load_shed", .raised_time = now.grid - raised_age}}, true, {},
+                           true);
+    WriteBatch batch;
+    monitor.prepare_write(now.grid - written_age, {}, batch);
     CommittedState state = get_coordinator(0).get_state();
     state.alarm_history.clear();
-    state.alarms.Clear();
-    stored::AlarmRecord& alarm = *state.alarms.add_entries();
-    alarm.set_alarm_id("load_shed");
-    alarm.set_raised_ns(to_nanoseconds(now.grid - commit_delay));
+    state.alarms.ParseFromString(batch.at(0).bytes);
     return EventSource(points).take_events(state, now.grid, now.grid - 1s).size();
   };
-  EXPECT_EQ(count_replayed_events(59s), 1);
-  EXPECT_EQ(count_replayed_events(62s), 0);
+  EXPECT_EQ(count_replayed_events(62s, 0s), 1);
+  EXPECT_EQ(count_replayed_events(10s, 9s), 0);
+  EXPECT_EQ(count_replayed_events(-1h, -1h), 0);
 }
 
 TEST_F(MonitoringTest, StartOnAStandbyConnectionTakesOverTheEvents) {

@@ -1,104 +1,25 @@
 #include "coordinator/inertia/trip_fit.hpp"
 
-#include <numeric>
-
-#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "common/input/grid_files.hpp"
-#include "coordinator/inertia/trip_recording.hpp"
+#include "coordinator/inertia/trip_trial.hpp"
 #include "support/inverter_grid.hpp"
 
 namespace zomara {
 namespace {
 
-struct TrialResult {
-  double relative_error = 0;
-  double relative_sigma = 0;
-  bool is_measured = false;
-  int missed_range_count = 0;
-  double loss_share = 0;  ///< Of the generation.
-};
-
-/// Returns how many of the measured ranges exclude the plant's true value.
-int count_missed_ranges(const Grid& grid, const PlantSettings& settings,
-                        const TripMeasurement& measurement) {
-  const AcParameters truth = draw_true_parameters(grid, settings);
-  int count = 0;
-  for (const auto& [parameter, estimate] : measurement.parameters) {
-    const UniformRange range = compute_confidence_range(parameter, estimate);
-    const double value = get_common_parameter(grid, parameter, truth).value();
-    count += value < range.low || value > range.high ? 1 : 0;
-  }
-  return count;
-}
-
 class TripFitTest : public testing::Test {
  protected:
-  /// Draws a dispatch, a unit with an output in [min_mw, max_mw), a nameplate error and the plant's
-  /// settings. Returns the error of the estimate after that unit's trip.
-  TrialResult measure_error(std::uint64_t seed, double min_mw, double max_mw) const {
-    Random random(seed);
-    const PlantSettings settings{
-        .seed = seed,
-        .output_mw = grid.dispatches[random.draw_index(grid.dispatches.size())].output_mw,
-        .frequency_noise_hz = random.draw_uniform(0.001, 0.003),
-        .load_voltage_exponent = random.draw_uniform(0.5, 2),
-        .inertia_scale = seed % 2 == 0 ? 0.8 : 1.2};
-    std::size_t unit = 0;
-    do {
-      unit = random.draw_index(grid.units.size());
-    } while (settings.output_mw[unit] < min_mw || settings.output_mw[unit] >= max_mw);
-    TripRecording recording(grid, settings);
-    recording.schedule_trip(to_id<UnitId>(unit));
-    InertiaFactor estimate{1, 0.03};
-    const std::vector<TripMeasurement> measurements = recording.collect_measurements();
-    for (const TripMeasurement& measurement : measurements) {
-      estimate = update_inertia_factor(estimate, measurement.factor);
-    }
-    const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
-    return {std::abs(estimate.value / expected - 1), estimate.relative_sigma, !measurements.empty(),
-            measurements.empty() ? 0 : count_missed_ranges(grid, settings, measurements[0]),
-            settings.output_mw[unit] /
-                std::reduce(settings.output_mw.begin(), settings.output_mw.end())};
-  }
-
-  void print_error_distribution(double min_mw, double max_mw) const {
-    constexpr std::uint64_t first_seed = 90'000'001;
-    constexpr int trial_count = 500;
-    std::vector<double> errors;
-    int measured_count = 0;
-    int covered_count = 0;
-    int missed_range_count = 0;
-    double sigma_sum = 0;
-    for (std::uint64_t seed = first_seed; seed < first_seed + trial_count; ++seed) {
-      const TrialResult result = measure_error(seed, min_mw, max_mw);
-      // The error is NaN after a blackout.
-      errors.push_back(std::isnan(result.relative_error) ? 1 : result.relative_error);
-      measured_count += result.is_measured ? 1 : 0;
-      covered_count += result.relative_error < 2 * result.relative_sigma ? 1 : 0;
-      missed_range_count += result.missed_range_count;
-      sigma_sum += result.relative_sigma;
-    }
-    std::ranges::sort(errors);
-    fmt::print(
-        "{} to {} MW: median {:.4f}, maximum {:.4f}, mean sigma {:.4f}; of {}: {} measured, {} "
-        "within 5%, {} within 2 sigma; {} ranges exclude the truth\n",
-        min_mw, max_mw, errors[errors.size() / 2], errors.back(), sigma_sum / trial_count,
-        trial_count, measured_count, std::ranges::lower_bound(errors, 0.05) - errors.begin(),
-        covered_count, missed_range_count);
-    EXPECT_GT(covered_count, 0.9 * measured_count);
-  }
-
   Grid grid = load_grid();
   const PlantSettings peak{.output_mw = grid.dispatches.front().output_mw};
 };
 
 TEST_F(TripFitTest, CorrectsNameplateErrorAfterOneTrip) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
-    EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
+    EXPECT_LT(measure_error(grid, seed, 100, 200).relative_error, 0.05) << "seed " << seed;
     // A trip under 5% of generation is not measured.
-    const TrialResult result = measure_error(seed, 20, 200);
+    const TrialResult result = measure_error(grid, seed, 20, 200);
     EXPECT_TRUE(result.is_measured ? result.relative_error < 0.05 : result.loss_share < 0.05)
         << "seed " << seed;
   }
@@ -107,23 +28,8 @@ TEST_F(TripFitTest, CorrectsNameplateErrorAfterOneTrip) {
 TEST_F(TripFitTest, CorrectsNameplateErrorOnGridWithInverters) {
   grid = make_inverter_grid();
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
+    EXPECT_LT(measure_error(grid, seed, 100, 200).relative_error, 0.05) << "seed " << seed;
   }
-}
-
-// These are the source of the figures in docs/inertia.md. Each takes a few minutes.
-TEST_F(TripFitTest, DISABLED_PrintsLargeTripErrorDistribution) {
-  print_error_distribution(100, 200);
-}
-
-TEST_F(TripFitTest, DISABLED_PrintsSmallTripErrorDistribution) {
-  print_error_distribution(20, 60);
-  print_error_distribution(60, 100);
-}
-
-TEST_F(TripFitTest, DISABLED_PrintsInverterGridErrorDistribution) {
-  grid = make_inverter_grid();
-  print_error_distribution(100, 200);
 }
 
 TEST_F(TripFitTest, MeasuresOnceAndFitsTheTimeOfTheTrip) {

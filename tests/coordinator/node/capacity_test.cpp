@@ -168,6 +168,31 @@ TEST_F(StoreRollback, ReusesNoTagIdIfNoRelayRevealsTheRollback) {
   EXPECT_GT(add_tag(), lost_id);
 }
 
+TEST_F(StoreRollback, RunningCoordinatorRevealsARollbackThatNoRelayDoes) {
+  run_for(3s);
+  const MemoryStore older_disks = store;
+  execute_command(TagCommand{{FeederId{0}}, true});
+  const auto witness = static_cast<std::uint32_t>(get_leader_index());
+  std::optional<wire::Message> report;
+  observe_message = [&](std::size_t sender, const wire::Message& message) {
+    if (sender == witness && message.has_lost_table_version()) {
+      report = message;
+    }
+  };
+  store = older_disks;
+  run_for(5s);
+  ASSERT_NE(get_leader_index(), witness);
+  deliver_message({Role::coordinator, witness}, report.value());
+  run_for(5s);
+  EXPECT_TRUE(has_alarm("store_rolled_back"));
+  report.reset();
+  execute_command(AlarmAcknowledgement{"store_rolled_back"});
+  nodes[get_leader_index()].store_link = StoreLink::loses_responses;
+  run_for(10s);
+  EXPECT_FALSE(get_leader().get_state().is_rolled_back());
+  EXPECT_FALSE(report);
+}
+
 using KnownIssueStoreRollback = StoreRollback;
 
 TEST_F(KnownIssueStoreRollback, RaisesAnAlarmIfNoRelayRevealsTheRollback) {

@@ -446,21 +446,60 @@ TEST_F(Leadership, TablesContinueAfterARestartWithAnEarlierClock) {
   }
 }
 
-using KnownIssueFutureIncident = Leadership;
+TEST_F(Leadership, RestoreIsAcceptedAfterARestartWithAnEarlierClock) {
+  run_for(3s);
+  deliver_records({open_breaker(0)});
+  unit_output_mw[1] += std::exchange(unit_output_mw[0], 0);
+  run_for(2s);
+  ASSERT_EQ(get_leader().get_state().open_incident.losses_size(), 1);
+  now.grid -= 1h;
+  restart_all_nodes();
+  run_for(20s);
+  EXPECT_EQ(execute_command(RestoreCommand{}).outcome.reason(), "frequency_not_steady");
+  run_for(15s);
+  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
+}
 
-TEST_F(KnownIssueFutureIncident, RestoreIsAcceptedAfterARestartWithAnEarlierClock) {
+TEST_F(Leadership, IncidentsAndAlarmsContinueAfterARestartWithAnEarlierClock) {
   run_for(3s);
   deliver_records({open_breaker(0)});
   run_for(2s);
   now.grid -= 1h;
   restart_all_nodes();
-  run_for(60s);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted), "");
+  run_for(20s);
+  const GridTime opening_time = now.grid;
+  deliver_records({open_breaker(1)});
+  run_for(15s);
+  const auto check_incidents = [&] {
+    const auto& incidents = get_leader().get_state().incidents;
+    ASSERT_EQ(incidents.size(), 2);
+    EXPECT_LT(std::chrono::abs(to_grid_time(incidents[1].onset_ns()) - opening_time), 1s);
+  };
+  check_incidents();
+  for (const stored::AlarmRecord& alarm : get_leader().get_state().alarms.entries()) {
+    EXPECT_LE(std::max(alarm.raised_ns(), alarm.cleared_ns()), to_nanoseconds(now.grid));
+  }
   now.grid += 1h;
   restart_all_nodes();
-  run_for(60s);
-  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
+  run_for(15s);
+  check_incidents();
+}
+
+TEST_F(Leadership, OrdersExpireAndSwitchingContinuesAfterARestartWithAnEarlierClock) {
+  run_for(3s);
+  ASSERT_EQ(execute_command(ManualShedCommand{.feeders = {FeederId{0}}}).status,
+            CommandStatus::accepted);
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  now.grid -= 1h;
+  restart_all_nodes();
+  switch_orders.clear();
+  run_for(20s);
+  EXPECT_TRUE(switch_orders.empty());
+  EXPECT_NE(get_leader().get_switching_state().manual_shed().status(), wire::PROGRAM_RUNNING);
+  ASSERT_EQ(execute_command(ManualShedCommand{.feeders = {FeederId{1}}}).status,
+            CommandStatus::accepted);
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  EXPECT_EQ(switch_orders.front().feeder(), 1);
 }
 
 TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {

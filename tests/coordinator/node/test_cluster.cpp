@@ -266,7 +266,7 @@ void TestCluster::perform_output(std::size_t index, CoordinatorOutput& output) {
   }
   results.insert(results.end(), output.command_results.begin(), output.command_results.end());
   const wire::Message* previous = nullptr;
-  for (const auto& [destination, message] : output.messages) {
+  for (const auto& [destination, message, fragment] : output.messages) {
     if (std::exchange(previous, message.get()) != message.get()) {
       if (observe_message) {
         observe_message(index, *message);

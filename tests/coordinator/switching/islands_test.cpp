@@ -1,4 +1,5 @@
 #include "coordinator/switching/dead_area.hpp"
+#include "coordinator/switching/manual_shed.hpp"
 #include "switching_fixture.hpp"
 
 namespace zomara {
@@ -155,10 +156,34 @@ TEST_F(IslandSwitching, DeadAreaOpeningNeverResumesAfterVoltageHasReturned) {
 }
 
 TEST_F(IslandSwitching, ManualShedSkipsDeadFeeders) {
+  get_island(2).governor_ramp_mw_per_s = 400;
   set_dead(1, true);
   apply_command(ManualShedCommand{3});
   advance_time(5s);
   EXPECT_THAT(switched_feeders, ElementsAre(8, 9));
+}
+
+TEST_F(IslandSwitching, ManualShedOpensNothingInAnIslandWhoseFrequencyIsHighOrRising) {
+  get_island(1).governor_ramp_mw_per_s = get_island(2).governor_ramp_mw_per_s = 400;
+  get_island(1).frequency_hz = 50.3;
+  apply_command(ManualShedCommand{5.5});
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(8, 9));
+  get_island(1).frequency_hz = 50;
+  get_island(1).rocof_hz_per_s = 0.1;
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(8, 9));
+  get_island(1).rocof_hz_per_s = 0;
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(8, 9, 6, 7));
+}
+
+TEST_F(IslandSwitching, ManualShedOpensNoFeederThatAnIslandWithNoGovernorCannotLose) {
+  apply_command(ManualShedCommand{3});
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, testing::IsEmpty());
+  EXPECT_THAT(find_manual_shed_wait(context, state).value().message,
+              testing::HasSubstr("island of S1"));
 }
 
 TEST_F(IslandSwitching, AbortEndsADeadAreaOpening) {

@@ -29,6 +29,7 @@ from station_file import format_station_file
 RESET_GAP_S = 4
 HOST_ROLES = {"centre": ["store", "coordinator", "concentrator"] * 3,
               "north": ["relay"], "south": ["relay"]}
+DEFAULT_DEVICE_OPTIONS = {"pmu_latency_ms": 25, "protocol": "modbus"}
 
 
 def wait_until(description, get_result, timeout_s=10, period_s=0.2):
@@ -53,7 +54,7 @@ def serve_devices(servers):
 class DeviceDeployment(contextlib.ExitStack):
     def __init__(self, options, directory):
         super().__init__()
-        self.options = options
+        self.options = options = argparse.Namespace(**DEFAULT_DEVICE_OPTIONS | vars(options))
         self.directory = directory
         self.grid = SimulatedGrid(options)
         groups = self.grid.substations.values()
@@ -255,7 +256,8 @@ def start_deployment(description, scheme="adaptive", parents=(), deployment_type
         parser.add_argument(name, type=lambda text: Path(text).resolve(), default=default)
     parser.add_argument("--nominal-hz", type=int, default=50)
     parser.add_argument("--frame-rates", type=int, nargs="+", default=[50, 120, 25, 60, 100, 30])
-    parser.add_argument("--pmu-latency-ms", type=float, default=25)
+    parser.add_argument("--pmu-latency-ms", type=float,
+                        default=DEFAULT_DEVICE_OPTIONS["pmu_latency_ms"])
     parser.add_argument("--protocol", choices=protocols, default=protocols[0])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--first-port", type=int, default=random.randrange(10_000, 29_000))

@@ -54,13 +54,14 @@ class PmuServer:
         self.send_times_ns = multiprocessing.RawArray("q", SEND_TIME_COUNT)
         self.last_command = multiprocessing.RawArray("c", 18)
         self.send_data = None
+        data_port = grid.options.first_port - 1 - index
         # A spontaneous PMU ignores commands, and sends to a fixed port.
-        self.is_spontaneous = index % 4 == 3
+        self.fixed_port = data_port if index % 4 == 3 else None
         self.data_address = None
         self.data_socket = socket.socket(type=socket.SOCK_DGRAM)
         self.data_socket.bind(("127.0.0.1", 0))
-        if self.is_spontaneous or index % 4 == 2:
-            self.set_data_address("127.0.0.1", grid.options.first_port - 1 - index)
+        if self.fixed_port or index % 4 == 2:
+            self.set_data_address("127.0.0.1", data_port)
 
     def set_data_address(self, address, port):
         """Sends data frames there over UDP. A multicast address is reached on loopback only."""
@@ -144,7 +145,7 @@ class PmuServer:
         self.last_command.raw = frame
         stream_id, command = struct.unpack(">4xH8xH2x", frame)
         assert stream_id == self.stream_id and binascii.crc_hqx(frame, 0xFFFF) == 0
-        if self.is_spontaneous:
+        if self.fixed_port:
             return
         if command == SEND_CONFIGURATION_2:
             self.send_data = None
@@ -182,7 +183,7 @@ class PmuServer:
             await asyncio.sleep((time_ns - time.time_ns()) / 1e9 + self.latency_s)
             while self.grid.newest_index.value * SAMPLE_NS < time_ns:
                 await asyncio.sleep(0.001)
-            if self.is_spontaneous and frame_index % self.rate == 0:
+            if self.fixed_port and frame_index % self.rate == 0:
                 self.send_data = self.send_to_fixed_port
                 self.send_data(self.encode_configuration())
             fault = self.fault.value

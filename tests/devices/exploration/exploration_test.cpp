@@ -149,20 +149,13 @@ TEST(DeviceHistory, KeepsTheInvariantsThroughThreeDisturbances) {
            {false, {{device_outage, 20ms}, {stream_outage, 600ms}, {crew_closes_and_opens, 1s}}},
            {true,
             {{reboot_with_empty_disk, 800ms}, {crew_closes_and_opens, 1400ms}, {failover, 1520ms}}},
+           {true,
+            {{reboot_with_empty_disk, 800ms}, {crew_closes_and_opens, 1500ms}, {failover, 1520ms}}},
            {true, {{crew_opens, -40ms}, {slow_read, -40ms}, {failover, 40ms}}},
            {true, {{reboot_with_empty_disk, 80ms}, {crew_closes, 400ms}, {failover, 800ms}}}}) {
     EXPECT_EQ(run_history(has_counter, history), "")
         << disturbance_names.at(to_index(history[0].first));
   }
-}
-
-// The successor takes its count from the process bus, and so never asks for the counter's baseline.
-TEST(KnownIssueDeviceHistory, CountsACycleAtAFailoverJustAfterAStartWithAnEmptyDisk) {
-  using enum Disturbance;
-  EXPECT_EQ(run_history(true, {{reboot_with_empty_disk, 800ms},
-                               {crew_closes_and_opens, 1500ms},
-                               {failover, 1520ms}}),
-            "an opening is not counted");
 }
 
 TEST(PlantedDeviceFault, EachIsFound) {

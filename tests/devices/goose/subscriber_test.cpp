@@ -39,7 +39,7 @@ struct SubscriberTest : testing::Test {
     return subscriber.list_warnings(now, {"eth1", "eth2"});
   }
 
-  GridTime now{1000s};
+  GridTime now{1'700'000'000s};
   std::string counter_bytes = "\1\2";
   GooseHeader header{{{1, 12, 0xcd, 1, 0, 1}, 0x1001, 10}, {2}};
   GooseMessage message{.control_block = "G",
@@ -291,6 +291,29 @@ TEST_F(SubscriberTest, ValueNeedsGoodQualityAndOnePosition) {
   EXPECT_EQ(subscriber.read_input({{0, 2}}, now).error, "OpCnt.stVal is negative");
 }
 
+TEST_F(SubscriberTest, RejectsAnUnseenRecordingOfAFailedDevice) {
+  set_state(3, open_bits);
+  message.state_time = encode_utc_time(now - 1min);
+  now += 3s;
+  for (; message.sequence_number < 3; ++message.sequence_number) {
+    EXPECT_FALSE(deliver_frame());
+  }
+  EXPECT_THAT(read_position().error, HasSubstr("stale frame"));
+  set_state(1, closed_bits);
+  EXPECT_TRUE(deliver_frame());  // The device has restarted.
+}
+
+TEST_F(SubscriberTest, FollowsARestartAfterAFrameThatIsDatedInTheFuture) {
+  set_state(6, closed_bits);
+  message.state_time = encode_utc_time(now + 1h);
+  deliver_frame();
+  now += 3s;
+  for (set_state(1, open_bits); message.sequence_number < 2; ++message.sequence_number) {
+    deliver_frame();
+  }
+  EXPECT_EQ(read_position().value, 0);
+}
+
 using KnownIssueGoose = SubscriberTest;
 
 TEST_F(KnownIssueGoose, FailedDeviceIsBelievedUntilItsLastFrameExpires) {
@@ -299,16 +322,6 @@ TEST_F(KnownIssueGoose, FailedDeviceIsBelievedUntilItsLastFrameExpires) {
   deliver_frame();
   now += 20s;
   EXPECT_EQ(read_position().value, 1);
-}
-
-TEST_F(KnownIssueGoose, UnseenRecordingOfAFailedDevicePassesForItsRestart) {
-  set_state(3, open_bits);
-  message.state_time = encode_utc_time(now - 1min);
-  now += 3s;
-  deliver_frame();
-  ++message.sequence_number;
-  deliver_frame();
-  EXPECT_EQ(read_position().value, 0);
 }
 
 TEST(StatusMonitor, LaterChangeDoesNotMoveAnEarlierOne) {

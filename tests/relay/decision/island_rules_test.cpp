@@ -79,6 +79,14 @@ TEST_F(SurplusRuleTest, FollowsALossThatInterruptsARise) {
   EXPECT_FALSE(refuses_round(60ms, -1));
 }
 
+TEST_F(SurplusRuleTest, FollowsADistantLossWhileTheSwingOfAnEarlierShedStillRises) {
+  append_ramp(500ms, -0.8);
+  append_ramp(5s, 0.105);
+  EXPECT_FALSE(refuses_round(100ms, -0.1F));
+  append_ramp(100ms, 1);
+  EXPECT_TRUE(refuses_round(200ms, -0.1F));
+}
+
 TEST_F(SurplusRuleTest, FollowsAUnitTripAfterALoadDropThatEveryBusShows) {
   append_ramp(1200ms, 0.3);
   wire::IncidentSummary summary;

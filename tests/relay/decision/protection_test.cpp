@@ -180,6 +180,22 @@ TEST_F(ProtectionTest, ExcludedRelayFollowsOnlyWithinTheReservedAmount) {
   EXPECT_TRUE(deliver_summary(summary));
 }
 
+TEST_F(ProtectionTest, CommandsNoStuckBreakerWithinTheReservedAmount) {
+  start_loss();
+  wire::IncidentSummary summary = make_summary();
+  summary.add_excluded_feeders(own_feeder);
+  summary.add_stuck_feeders(own_feeder);
+  summary.mutable_round()->set_reserved_mw(preceding_mw + 2);
+  EXPECT_FALSE(deliver_summary(summary));
+  summary.mutable_round()->set_issued_ns(summary.round().issued_ns() + 1);
+  run_for(500ms);
+  summary.set_sent_ns(to_nanoseconds(now.grid));
+  EXPECT_FALSE(deliver_summary(summary));
+  EXPECT_FALSE(deliver_summary(summary, 1));
+  summary.clear_stuck_feeders();
+  EXPECT_TRUE(deliver_summary(summary, 1));
+}
+
 TEST_F(ProtectionTest, ReconnectedRelayFollowsAnExpiredRoundOnlyWhileItsLoadIsReserved) {
   start_loss();
   wire::IncidentSummary summary = make_summary();
@@ -307,6 +323,18 @@ TEST_F(ProtectionTest, OpensAboveTheMinimumWithNoSignatureAndNoMessage) {
   ASSERT_EQ(trips.size(), 1);
   EXPECT_EQ(trips[0].command.mode, TripMode::adaptive);
   EXPECT_LE(trips[0].reason.bound_mw(), 1.4 * 120);
+}
+
+TEST(Protection, DecidesNothingAloneWhileASummaryIsWaiting) {
+  for (const bool is_waiting : {false, true}) {
+    TestRelay relay;
+    relay.protection.set_summary_waiting(is_waiting);
+    relay.run_for(800ms, 1.4);
+    EXPECT_EQ(relay.trips.empty(), is_waiting);
+    relay.protection.set_summary_waiting(false);
+    relay.run_for(2 * sample_period, 1.4);
+    EXPECT_FALSE(relay.trips.empty());
+  }
 }
 
 TEST(Protection, DecidesAloneIfEverySummaryArrivesTooLateToFollow) {

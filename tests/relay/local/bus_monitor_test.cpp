@@ -13,7 +13,7 @@ TEST_F(BusMeasurements, ImbalanceIsInertiaTimesTheFallDespiteASwing) {
   add_samples(3s, [](double age_s) { return Reading{-0.3 * age_s + make_swing_hz(age_s, 0.05)}; });
   // Load damping covers 14 MW for each Hz of the mean deviation.
   EXPECT_NEAR(bus.measure_imbalance_mw(incident.model, onset, bus.get_now()), 30 + 14 * 0.43, 1);
-  EXPECT_NEAR(bus.measure_swing_hz(onset), 0.05, 0.01);
+  EXPECT_NEAR(bus.measure_swing_hz(onset, bus.get_now()), 0.05, 0.01);
 }
 
 TEST_F(BusMeasurements, AbruptRiseOfVoltageIsAClearing) {

@@ -24,7 +24,7 @@ class FallRules : public RuleFixture {
 
 TEST_F(FallRules, EmergencyOpensMostOfAnUnexplainedLossBeforeTheEndOfTheHold) {
   const RuleResult result = run_fall(apply_emergency_rule, 2s, 0.85).value_or(RuleResult());
-  EXPECT_GT(reading.deviation_hz, -0.6);
+  EXPECT_NEAR(reading.deviation_hz, -0.5, 0.04);
   // The fall shows 90 MW of 700, and the units that are left have that much less inertia.
   EXPECT_NEAR(result.position_mw, 0.8 * 80, 3);
   EXPECT_TRUE(result.has_missed_shed);
@@ -39,6 +39,17 @@ TEST_F(FallRules, EmergencyOutwaitsTheHoldAfterAFault) {
 TEST_F(FallRules, EmergencyWaitsLongerInAFaultThanAfterItsClearing) {
   EXPECT_FALSE(run_fall(apply_emergency_rule, 320ms, 2, 0.85));
   EXPECT_TRUE(run_fall(apply_emergency_rule, 120ms, 0.5, 0.9));
+}
+
+TEST_F(FallRules, EmergencyOutwaitsTheTroughThatFollowsACrest) {
+  add_fall(500ms, -0.8);
+  EXPECT_FALSE(run_fall(apply_emergency_rule, 500ms, 1.9));
+}
+
+TEST_F(FallRules, EmergencyIgnoresTheBackSwingOfAnOvervoltageAfterAClearing) {
+  add_blocked_samples(280ms, 0.2);
+  add_fall(60ms, 0, 1.1);
+  EXPECT_FALSE(run_fall(apply_emergency_rule, 120ms, 3.5));
 }
 
 TEST_F(FallRules, EmergencyOpensTheImportOfASmallIslandAsAShareOfTheTable) {
@@ -95,6 +106,19 @@ TEST_F(FallRules, FallTakesTheSizeOfACandidateThatTheBalanceConfirms) {
   set_candidate(make_trip_belief(2));
   EXPECT_NEAR(run_fall(apply_fall_rule, 3s, 0.45).value_or(RuleResult()).position_mw,
               CutOffContract::mean_share * 60, 1);
+}
+
+TEST_F(FallRules, FallIgnoresADeficitThatTheExcitersSwingImitatesAfterAFault) {
+  add_fall(300ms, 0, 0.88);
+  add_samples(1400ms, [](double age_s) {
+    return Reading{-0.35 * age_s, 1 + 0.05 * std::sin(2 * std::numbers::pi * age_s / 1.4)};
+  });
+  EXPECT_FALSE(run_fall(apply_fall_rule, 100ms, 0.35));
+}
+
+TEST_F(FallRules, FallOpensAShareAfterAFaultIfTheVoltageIsSteady) {
+  add_fall(300ms, 0, 0.88);
+  EXPECT_TRUE(run_fall(apply_fall_rule, 1500ms, 0.35, 1));
 }
 
 TEST_F(FallRules, FallIgnoresGenerationThatHasReturned) {

@@ -34,6 +34,26 @@ TEST_F(LossRules, OpensTheWholeLossOnceTheFleetIsOverdue) {
   EXPECT_NEAR(get_position_mw(), 100, 1);
 }
 
+TEST_F(LossRules, AwaitsABackupClearingForADoubtfulLossUnlessItIsUrgent) {
+  LossExplanation& loss = set_candidate(make_trip_belief(2));
+  loss.size.mean_mw = 45;
+  candidate->belief.evidence = 4;
+  add_fall(400ms, 0.45);
+  EXPECT_EQ(select_rule(), std::nullopt);
+  loss.size.mean_mw = 100;
+  EXPECT_EQ(select_rule(), LocalRule::whole);
+}
+
+TEST_F(LossRules, NeedsMoreEvidenceForALossThatBeginsInASwing) {
+  add_samples(1s, [](double age_s) { return Reading{make_swing_hz(age_s, 0.05)}; });
+  set_candidate(make_trip_belief(1)).onset_index = bus.get_now() + 1;
+  candidate->belief.evidence = 10;
+  add_fall(400ms, 1);
+  EXPECT_EQ(select_rule(), std::nullopt);
+  candidate->belief.evidence = 20;
+  EXPECT_EQ(select_rule(), LocalRule::whole);
+}
+
 TEST_F(LossRules, OpensAShareAfterAPromptShedOnceTheResponseHasEnded) {
   set_answered_trip(0.9, 120ms);
   add_fall(900ms, 0.15);
@@ -78,6 +98,18 @@ TEST_F(LossRules, TakesTheShedOfGenerationInAFaultForItsReturn) {
   EXPECT_EQ(select_rule(), std::nullopt);
   inputs.opening_index = loss.shed_index;
   EXPECT_EQ(select_rule(), LocalRule::share);
+}
+
+TEST_F(LossRules, TakesALossAfterASurplusForNoReturnIfItIsShedAndFrequencyIsLow) {
+  add_fall(1500ms, -0.1);
+  LossExplanation& loss = set_answered_trip(0.9, 120ms);
+  loss.unit.reset();
+  loss.onset_index = bus.get_now() + 1;
+  candidate->is_filtered = false;
+  add_fall(1s, 0.2);
+  EXPECT_EQ(get_position_mw(), 0);
+  add_fall(400ms, 0.5);
+  EXPECT_GT(get_position_mw(), CutOffContract::promised_share * 60);
 }
 
 TEST_F(LossRules, OpensNothingAfterAPause) {

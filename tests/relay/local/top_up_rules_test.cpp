@@ -32,6 +32,25 @@ TEST_F(TopUpRules, ShedsMostOfARemainderAndNothingAfterAnExactShed) {
   EXPECT_EQ(check_remainder().position_mw, 0);
 }
 
+// A short circuit at a station of such a grid leaves a doubtful belief, and an imbalance of this
+// size.
+TEST_F(TopUpRules, DefaultStandaloneLossKeepsTheWanderOfALargeGridClosed) {
+  set_candidate(make_trip_belief(2));
+  incident.loss.belief = {4, {{1, std::nullopt, onset, {30, 10}, {0, 1}}}};
+  add_imbalance(2 * check_count, 30);
+  EXPECT_GT(check_remainder().position_mw, 0);
+  header.set_load_mw(4000);
+  EXPECT_EQ(check_remainder().position_mw, 0);
+}
+
+TEST(ShedSchedule, StandaloneLossFollowsTheLoadUnlessItIsSet) {
+  const ShedSchedule schedule{SystemOptions()};
+  EXPECT_DOUBLE_EQ(schedule.get_standalone_mw(30), 3);
+  EXPECT_DOUBLE_EQ(schedule.get_standalone_mw(780), 40);
+  EXPECT_DOUBLE_EQ(schedule.get_standalone_mw(60'000), 2400);
+  EXPECT_DOUBLE_EQ(ShedSchedule({.standalone_loss_mw = 40}).get_standalone_mw(4000), 40);
+}
+
 TEST_F(TopUpRules, TrustsTheMeasurementOverAFallOfItsOwnLoad) {
   inputs.load_ratio = 0.7;
   set_step(make_trip_belief(1), 100, LocalState::standalone);

@@ -138,6 +138,17 @@ TEST_F(BackupTripTest, SkipsAnUnknownBreakerAndAnExcludedFeeder) {
   EXPECT_THAT(follow_round(round), ElementsAre(3));
 }
 
+TEST_F(BackupTripTest, TripsAReservedFeederUnlessItIsStuck) {
+  deliver_table(make_substation_slice());
+  wire::Message round = make_round(4);
+  wire::IncidentSummary& summary = *round.mutable_incident_summary();
+  summary.mutable_round()->set_reserved_mw(1000);
+  summary.add_excluded_feeders(first_feeder + 2);
+  summary.add_excluded_feeders(1);
+  summary.add_stuck_feeders(first_feeder + 2);
+  EXPECT_THAT(follow_round(round), ElementsAre(0, 3));
+}
+
 TEST_F(BackupTripTest, RelayInShadowModeTripsNoNeighbour) {
   wire::TableSlice slice = make_substation_slice();
   slice.mutable_rows(own_index)->mutable_positions(0)->set_is_shadowed(true);

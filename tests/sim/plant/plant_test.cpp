@@ -1,5 +1,7 @@
+#include "sim/plant/built_in_dynamics.hpp"
 #include "sim/plant/plant_fixture.hpp"
 #include "support/inverter_grid.hpp"
+#include "support/lattice_grid.hpp"
 
 namespace zomara {
 namespace {
@@ -58,6 +60,35 @@ TEST_F(PlantTest, BreakerOpensOnceAfterItsTravelTime) {
   EXPECT_EQ(opening.table_version, TableVersion{7});
   EXPECT_EQ(plant.get_samples()[0].breakers[2], (BreakerState{1, true}));
   EXPECT_EQ(plant.get_samples()[2].load_mw, 0);
+}
+
+TEST_F(PlantTest, BreakersOfALargeGridShareStepsAndKeepTheirOwnTimes) {
+  static std::size_t step_count;
+  struct CountingDynamics : BuiltInDynamics {
+    using BuiltInDynamics::BuiltInDynamics;
+    const DynamicsOutputs& step_until(double until_s, const DynamicsInputs& inputs) override {
+      ++step_count;
+      return BuiltInDynamics::step_until(until_s, inputs);
+    }
+  };
+  const Grid large_grid = make_lattice_grid(21);
+  PlantSettings large_settings{.output_mw = large_grid.dispatches.front().output_mw};
+  large_settings.make_dynamics = [&] { return std::make_unique<CountingDynamics>(large_settings); };
+  Plant plant(large_grid, large_settings, start_time);
+  step_count = 0;
+  constexpr std::size_t command_count = 150;
+  for (std::size_t feeder = 0; feeder < command_count; ++feeder) {
+    plant.command_breaker(start_time + 100us * feeder,
+                          make_command(feeder, BreakerOperation::open, 0));
+  }
+  advance_until(plant, 100ms);
+  EXPECT_LE(step_count, 100ms / 1250us);
+  ASSERT_EQ(plant.get_record().breakers.size(), command_count);
+  for (const auto& row : plant.get_record().breakers) {
+    EXPECT_EQ(row.command_time, start_time + 100us * to_index(row.feeder));
+    EXPECT_GE(row.time - row.command_time, 50ms);
+    EXPECT_LE(row.time - row.command_time, 80ms);
+  }
 }
 
 TEST_F(PlantTest, BreakerIgnoresCommandWhenStuckExpiredOrForAnotherCount) {

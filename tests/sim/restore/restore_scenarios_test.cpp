@@ -80,9 +80,8 @@ TEST_F(RestoreScenario, BlackStartsADeadAreaAndSynchronizesIt) {
 }
 
 TEST_F(RestoreScenario, RebuildsTheGridAfterATotalBlackout) {
-  // `over_shed` is a known issue: a 1.3 MW feeder opens at 78.6 s, after a unit has synchronized.
   run_scenario("black-start",
-               /*expected_kinds=*/{"collapse", "under_frequency", "over_frequency", "over_shed"});
+               /*expected_kinds=*/{"collapse", "under_frequency", "over_frequency"});
   EXPECT_GT(opened_mw, 60);
   EXPECT_THAT(open_feeders, testing::IsEmpty());
   EXPECT_NEAR(record.frequency.back().min_hz, 60, 0.1);

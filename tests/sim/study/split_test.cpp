@@ -1,8 +1,12 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "common/input/files.hpp"
+#include "sim/run_report/run_report.hpp"
 #include "sim/study/study.hpp"
+#include "sim/sweep/generator.hpp"
 #include "sim/verdict/verdict.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace zomara {
 namespace {
@@ -56,14 +60,40 @@ INSTANTIATE_TEST_SUITE_P(
         Split{"majority_imports", "day", {"L07", "L22", "L42"}}),
     [](const testing::TestParamInfo<Split>& info) { return info.param.name; });
 
+TEST(SplitStudyLinks, ConcentratorsThatFirstHearASplitGridOpenNothing) {
+  const Scenario scenario = generate_scenario(Profile::splits, make_base_scenario({}), 903000044);
+  const Verdict verdict = judge_run(scenario, run_study(scenario));
+  ASSERT_TRUE(verdict.incidents.at(1).is_wide_area_down);
+  EXPECT_GT(verdict.incidents[0].peak_hz, 51.5);
+  EXPECT_EQ(verdict.false_opening_count, 0) << format_verdict(verdict);
+}
+
+TEST(SplitStudyLinks, SmallIslandAboveNominalFrequencyOpensNothingWhenLinksReturn) {
+  const Scenario scenario = generate_scenario(Profile::splits, make_base_scenario({}), 903010065);
+  const Verdict verdict = judge_run(scenario, run_study(scenario));
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+}
+
 TEST(SplitStudyFile, ImportingIslandKeepsEveryPromiseWhileTheOtherCollapses) {
   const Scenario scenario = load_scenario(
       ZOMARA_SOURCE_DIRECTORY "/tests/sim/study/known_failures/surplus-island-collapses.toml");
-  const Verdict verdict = judge_run(scenario, run_study(scenario));
+  const RunRecord record = run_study(scenario);
+  const Verdict verdict = judge_run(scenario, record);
   ASSERT_GT(verdict.incidents.at(1).deficit_mw, 100);
   for (const Violation& violation : verdict.violations) {
     EXPECT_TRUE(violation.kind == collapse_kind || violation.incident_index == 0)
         << violation.message;
+  }
+
+  const TemporaryDirectory directory;
+  write_run_report(directory.get_path(), scenario, record, verdict);
+  const std::string html = read_file(directory.get_path() / "report.html");
+  EXPECT_THAT(html, testing::HasSubstr(verdict.incidents[0].island + ", surplus of"));
+  EXPECT_THAT(html, testing::HasSubstr(verdict.incidents[1].island + ", relief in"));
+  for (const Feeder& feeder : scenario.grid->feeders) {
+    if (std::ranges::count(record.islands.at(0).buses, feeder.bus) > 0) {
+      EXPECT_EQ(html.find('>' + feeder.name + '<'), std::string::npos) << feeder.name;
+    }
   }
 }
 

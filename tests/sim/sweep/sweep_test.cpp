@@ -14,12 +14,10 @@
 namespace zomara {
 namespace {
 
-/// Expects exactly `known_seeds` to break a promise, and only `unstable_seeds`, whose grids swing
-/// apart with no event, to collapse. A fix removes
+/// Expects exactly `known_seeds` to break a promise, and none of them to collapse. A fix removes
 /// its seed from the list. CI sets ZOMARA_SWEEP_SCALE to multiply every count.
 void expect_only_known_failures(Profile profile, std::size_t count,
-                                std::set<std::uint64_t> known_seeds,
-                                const std::set<std::uint64_t>& unstable_seeds = {}) {
+                                std::set<std::uint64_t> known_seeds) {
   const char* scale = std::getenv("ZOMARA_SWEEP_SCALE");
   count *= scale != nullptr ? std::stoul(scale) : 1;
   known_seeds.erase(known_seeds.upper_bound(count), known_seeds.end());
@@ -30,13 +28,11 @@ void expect_only_known_failures(Profile profile, std::size_t count,
   SweepStatistics statistics;
   std::set<std::uint64_t> broken_seeds;
   run_sweep(make_base_scenario({}), {.profile = profile, .count = count},
-            [&](const Scenario& scenario, const ScenarioResult& result) {
+            [&](const Scenario& /*scenario*/, const ScenarioResult& result) {
               statistics.add_result(result);
               if (result.is_broken()) {
                 broken_seeds.insert(result.seed);
-                EXPECT_EQ(result.failures.contains(collapse_kind),
-                          unstable_seeds.contains(result.seed) && is_grid_unstable(scenario))
-                    << "seed " << result.seed;
+                EXPECT_FALSE(result.failures.contains(collapse_kind)) << "seed " << result.seed;
                 for (const auto& [kind, message] : result.failures) {
                   EXPECT_TRUE(known_kinds.contains(kind))
                       << "seed " << result.seed << ": " << message;
@@ -48,7 +44,7 @@ void expect_only_known_failures(Profile profile, std::size_t count,
 }
 
 TEST(Sweep, ProtectionHasOnlyKnownFailures) {
-  expect_only_known_failures(Profile::protection, 20, {132}, {132});
+  expect_only_known_failures(Profile::protection, 20, {});
 }
 
 TEST(Sweep, BlackoutHasOnlyKnownFailures) { expect_only_known_failures(Profile::blackout, 5, {}); }

@@ -135,6 +135,27 @@ TEST_F(IslandVerdict, ScheduledLossInADeadIslandHidesNoCollapse) {
   EXPECT_TRUE(judge_run(scenario, record).is_collapsed);
 }
 
+TEST_F(IslandVerdict, TripOfTheLastMachineNeedsNoShedAndExcusesNoEarlierShortfall) {
+  grid->units = {{.name = "G1", .bus = BusId{1}}};
+  record.losses.push_back({43, "G1", 20});
+  EXPECT_THAT(list_violation_kinds(), testing::Contains("under_shed"));
+  set_island_frequency(1, 43, 100, 0);
+  EXPECT_THAT(list_violation_kinds(), testing::Not(testing::Contains("under_shed")));
+  remove_last_opening();
+  EXPECT_THAT(list_violation_kinds(), testing::Contains("under_shed"));
+}
+
+TEST_F(IslandVerdict, TripOfAUnitThatIsOfflineIsNoMissingEvent) {
+  grid->units = {{.name = "G1", .bus = BusId{0}}};
+  scenario.events.push_back({.at_s = 45, .type = EventType::unit_trip, .unit = UnitId{0}});
+  EXPECT_THAT(list_violation_kinds(), testing::Contains("missing_event"));
+  record.losses.push_back({43, "G1", 20});
+  EXPECT_THAT(list_violation_kinds(), testing::Not(testing::Contains("missing_event")));
+  scenario.events.insert(scenario.events.begin(),
+                         {.at_s = 44, .type = EventType::unit_start, .unit = UnitId{0}});
+  EXPECT_THAT(list_violation_kinds(), testing::Contains("missing_event"));
+}
+
 TEST_F(IslandVerdict, EveryCommandedTripNeedsSurplusOrOverFrequencyInItsIsland) {
   grid->units = {{.name = "G1", .bus = BusId{0}}, {.name = "G2", .bus = BusId{0}}};
   const auto add_trip = [&](UnitId unit, double time_s) {

@@ -8,6 +8,8 @@ const TRANSFER_TIMEOUT_MS = 30_000;
 const COMMAND_ATTEMPT_TIMEOUT_MS = 4_000;
 /** Longer than the 15 s that a restore can take to be refused. */
 export const COMMAND_TIMEOUT_MS = 20_000;
+/** The coordinator's own limit for a simulation, or for a wait for the identity provider. */
+const SLOW_REQUEST_TIMEOUT_MS = 15_000;
 const COMMAND_RETRY_DELAY_MS = 200;
 
 export type Query = Record<string, string | number>;
@@ -29,6 +31,7 @@ interface Call<Result> {
   timeoutMs: number;
   /** The timeout for its response body. */
   transferTimeoutMs?: number;
+  isSlow?: boolean;
   firstUrl?: string;
   /** The value of `performance.now()` at which every attempt is aborted. */
   deadlineMs?: number;
@@ -50,6 +53,8 @@ export class ApiClient {
   private clockOffsetS?: number;
   /** Of that response, so an upper bound of its delay. */
   private roundTripS = 0;
+  /** The coordinator of each slow request in progress. */
+  private readonly slowRequestUrls = new Map<AbortController, string>();
 
   constructor(
     private readonly origin: string,
@@ -112,6 +117,17 @@ export class ApiClient {
     });
   }
 
+  /** It moves to the next coordinator as soon as another request finds this one unresponsive. */
+  sendSlowRequest<Result>(path: string, body: object) {
+    return this.sendWithFailover({
+      path,
+      body,
+      timeoutMs: SLOW_REQUEST_TIMEOUT_MS,
+      isSlow: true,
+      parseResponse: parseJson<Result>,
+    });
+  }
+
   readFile(path: string) {
     return this.sendWithFailover({
       path,
@@ -157,6 +173,7 @@ export class ApiClient {
       const startTimer = (timeoutMs: number) =>
         setTimeout(() => controller.abort(), Math.min(timeoutMs, getRemainingMs()));
       let timer = startTimer(call.timeoutMs);
+      if (call.isSlow) this.slowRequestUrls.set(controller, url);
       try {
         const sentMs = performance.now();
         const response = await this.sendRequest(url, call, controller.signal);
@@ -174,12 +191,19 @@ export class ApiClient {
           throw new RequestError(response.status, message);
       } catch (error) {
         if (error instanceof RequestError) throw error;
+        if (controller.signal.aborted) this.abortSlowRequests(url);
       } finally {
+        this.slowRequestUrls.delete(controller);
         clearTimeout(timer);
       }
       call.onUnanswered?.();
     }
     throw new Error(message);
+  }
+
+  private abortSlowRequests(url: string) {
+    for (const [controller, requestUrl] of this.slowRequestUrls)
+      if (requestUrl === url) controller.abort();
   }
 
   private sendRequest(url: string, { path, body }: Call<unknown>, signal: AbortSignal) {

@@ -51,7 +51,7 @@ export function WhatIfPage() {
       lines: splitNames(values.lines, grid.lines),
       dispatch: values.dispatch,
     };
-    const response = await client.readJson<WhatIf>("/what-if", {}, body);
+    const response = await client.sendSlowRequest<WhatIf>("/what-if", body);
     if (isUnchanged()) setResult(response);
   }
   const dispatches = (grid.dispatches ?? []).map((name): [string, string] => [name, name]);

@@ -1,0 +1,1 @@
+zomara_add_library(curl PUBLIC zomara::core PRIVATE CURL::libcurl)

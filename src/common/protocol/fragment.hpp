@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// A bundle that would occupy a slow link for long travels in fragments, so that a round can pass
+// between them. docs/process-bus.md specifies the format.
+
+namespace zomara {
+
+struct FragmentHeader {
+  static constexpr std::uint8_t fragment_marker = 0x83;
+
+  std::uint8_t marker = fragment_marker;
+  std::uint8_t index = 0;
+  std::uint8_t count = 0;
+  std::uint8_t reserved = 0;
+  std::uint32_t bundle_id = 0;
+};
+
+inline constexpr std::size_t max_fragment_count = 8;
+
+/// The size of the largest of `count` fragments of a bundle, with its header.
+constexpr std::size_t get_fragment_size(std::size_t bundle_size, std::size_t count) {
+  return sizeof(FragmentHeader) + (bundle_size + count - 1) / count;
+}
+
+/// `count` is from 1 to `max_fragment_count`.
+std::vector<std::string> split_bundle(std::string_view bundle, std::uint32_t bundle_id,
+                                      std::size_t count);
+
+/// Whether `datagram` starts as a fragment does. No bundle or envelope does.
+bool is_fragment(std::string_view datagram);
+
+/// Joins fragments that arrive in any order. A lost fragment loses its bundle.
+class FragmentAssembler {
+ public:
+  /// Beyond this many incomplete bundles, the oldest is dropped.
+  static constexpr std::size_t max_bundle_count = 256;
+
+  /// Returns the bundle that `datagram` completes, or else an empty string. Returns nothing if
+  /// `datagram` is malformed.
+  std::optional<std::string> add_fragment(std::string_view datagram);
+
+ private:
+  struct PartialBundle {
+    std::uint32_t id = 0;
+    std::vector<std::optional<std::string>> parts;
+  };
+
+  std::deque<PartialBundle> bundles_;  ///< Newest first.
+};
+
+}  // namespace zomara

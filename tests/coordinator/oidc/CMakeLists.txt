@@ -1,0 +1,1 @@
+zomara_add_test(oidc zomara::oidc PkgConfig::cjose)
