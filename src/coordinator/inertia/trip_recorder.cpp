@@ -30,7 +30,10 @@ std::int64_t to_sample(std::int64_t time_ns) { return Duration(time_ns) / sample
 class TripRecorder::Implementation {
  public:
   Implementation(const Grid& grid, std::uint32_t concentrator_count)
-      : grid_(grid), histories_(concentrator_count), openings_(grid.feeders.size()) {}
+      : grid_(grid),
+        histories_(concentrator_count),
+        openings_(grid.feeders.size()),
+        timings_(grid.feeders.size()) {}
 
   void add_trace(NodeId concentrator, const wire::FrequencyTrace& trace) {
     if (concentrator.index < histories_.size()) {
@@ -63,7 +66,11 @@ class TripRecorder::Implementation {
   void set_open_lines(std::vector<std::uint32_t> lines) { open_lines_ = std::move(lines); }
 
   void add_opening(const wire::LogRecord& record) {
-    if (record.feeder() >= openings_.size() || !record.has_opened_ns()) {
+    if (record.feeder() >= openings_.size()) {
+      return;
+    }
+    update_timing(record, timings_[record.feeder()]);
+    if (!record.has_opened_ns()) {
       return;
     }
     Opening& opening = openings_[record.feeder()];
@@ -98,6 +105,30 @@ class TripRecorder::Implementation {
     std::optional<double> load_mw;
   };
 
+  /// Whether any record of a feeder's newest opening has a time.
+  struct Timing {
+    std::uint32_t operation_count = 0;
+    /// If none has: the time of the newest telemetry when the first record arrived.
+    std::optional<std::int64_t> untimed_telemetry_ns;
+  };
+
+  void update_timing(const wire::LogRecord& record, Timing& timing) const {
+    if (record.operation_count() > timing.operation_count) {
+      timing = {record.operation_count(), telemetry_.measured_ns()};
+    }
+    if (record.operation_count() == timing.operation_count && record.has_opened_ns()) {
+      timing.untimed_telemetry_ns.reset();
+    }
+  }
+
+  /// The fit would take the load of such an opening for inertia. Telemetry is late, so a record
+  /// that follows the trip can precede the last reading with the unit online.
+  bool may_have_untimed_opening(const PendingTrip& pending) const {
+    return std::ranges::any_of(timings_, [&](const Timing& timing) {
+      return timing.untimed_telemetry_ns >= pending.online_ns - max_telemetry_gap.count();
+    });
+  }
+
   std::optional<PendingTrip> detect_trip(const wire::UnitTelemetry& before,
                                          const wire::UnitTelemetry& after) const {
     RecordedTrip trip;
@@ -126,7 +157,7 @@ class TripRecorder::Implementation {
   std::shared_ptr<const RecordedTrip> complete_trip(
       PendingTrip& pending, const std::function<bool(FeederId)>& is_open) const {
     const std::optional<std::int64_t> onset = find_onset(pending);
-    if (!onset) {
+    if (!onset || may_have_untimed_opening(pending)) {
       return nullptr;
     }
     const std::int64_t first = *onset - lead_sample_count;
@@ -218,6 +249,7 @@ class TripRecorder::Implementation {
   const Grid& grid_;
   std::vector<TraceHistory> histories_;  ///< By concentrator.
   std::vector<Opening> openings_;        ///< By feeder: its newest.
+  std::vector<Timing> timings_;          ///< By feeder.
   std::vector<std::uint32_t> open_lines_;
   wire::UnitTelemetry telemetry_;
   std::optional<PendingTrip> pending_;

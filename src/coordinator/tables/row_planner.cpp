@@ -198,6 +198,8 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     const FeederStatus& status = fleet.get_feeders()[index];
     const bool has_device_fault = now < status.device_fault_end;
     const bool is_unreachable = has_device_fault && !status.is_known(now);
+    // The breaker of a relay that is not heard is unknown even if its device is only slow.
+    const bool is_inoperable = is_unreachable && status.is_reporting(now);
     const bool can_shed = grid_->feeders[index].is_sheddable && row.load_mw > 0 && !is_unreachable;
     const bool is_closed = row.is_estimated ? row.load_mw != 0 : !status.breaker.is_open;
     GridTime may_act_until = previous_rows[index].may_act_until;
@@ -218,7 +220,8 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
       // Its load is an estimate, so it is not armed. Rounds and thresholds count it all the same.
       row.state = wire::FEEDER_SILENT;
       may_act_until = now;
-    } else if (is_closed && must_keep_acting(previous_rows[index], has_old_table, now)) {
+    } else if (is_closed && !is_inoperable &&
+               must_keep_acting(previous_rows[index], has_old_table, now)) {
       row.state = wire::FEEDER_SILENT;
     }
     if (row.state == wire::FEEDER_SILENT) {

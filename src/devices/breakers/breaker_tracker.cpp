@@ -165,8 +165,9 @@ void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
     case WriteResult::unsent:
       return apply_events(CommandProgress::WriteRefused{}, CloseLockout::Event::write_refused, {});
     case WriteResult::unanswered: {
+      // Before its first poll and sample, a gateway has only its predecessor's observation.
       const bool was_closed = !evidence_.has_trip_interrupted_load() &&
-                              (!evidence_.polls.has_gap(now) || evidence_.load.is_flowing(now));
+                              (evidence_.polls.is_observed(now) || evidence_.load.is_flowing(now));
       return apply_events(CommandProgress::WriteSent{was_closed}, CloseLockout::Event::write_sent,
                           TripTimer::Event::write_sent);
     }
@@ -258,7 +259,9 @@ bool BreakerTracker::accepts_command(GridTime now, const BreakerCommand& command
   const bool is_queued_trip = is_automatic_trip(command) &&
                               evidence_.command.is_queued_since(command.expiry) &&
                               now <= command.expiry + max_trip_delay && is_reachable(now);
-  return (now <= command.expiry || is_queued_trip) &&
+  // Rounds replace a breaker whose inputs are unusable, although its outputs may still work.
+  const bool is_in_service = is_reachable(now) || evidence_.polls.is_observed(now);
+  return is_in_service && (now <= command.expiry || is_queued_trip) &&
          status.state == BreakerState{command.operation_count, is_close} &&
          (!is_close || (status.is_saved && status.is_known && !is_close_locked(now) &&
                         !evidence_.polls.is_close_blocked() &&

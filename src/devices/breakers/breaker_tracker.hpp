@@ -73,8 +73,8 @@ class BreakerTracker {
   bool is_interrupted() const;
 
   /// False if `command` has expired, names another count, would change nothing, repeats a closing,
-  /// or lacks the permission to close an unobserved breaker. An automatic trip that arrived in time
-  /// waits for a device that keeps responding.
+  /// or lacks the permission to close an unobserved breaker, or if the breaker is unreachable. An
+  /// automatic trip that arrived in time waits for a device that keeps responding.
   bool accepts_command(GridTime now, const BreakerCommand& command) const;
   /// Whether the newest reading is too recent to hide a closing and an opening, or is the newest
   /// that a slow device can give.

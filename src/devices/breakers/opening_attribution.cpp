@@ -10,6 +10,13 @@ namespace {
 /// See `Sample::untimed_openings`.
 constexpr Duration max_timing_error = 100ms;
 
+/// Whether the load of a tripped feeder dates its opening, however late the contacts were read.
+bool is_timed_by_load(GridTime now, const BreakerEvidence& evidence) {
+  // The first sample that shows the opening is the one without load, or is yet to arrive.
+  const GridTime shown_time = evidence.find_interruption_time().value_or(now);
+  return shown_time - evidence.load.get_last_load_time() <= max_timing_error;
+}
+
 }  // namespace
 
 OpeningAttribution attribute_opening(const Poll& poll, GridTime read_time,
@@ -27,7 +34,9 @@ OpeningAttribution attribute_opening(const Poll& poll, GridTime read_time,
   const bool is_explained = !poll.reading.is_close_blocked &&
                             evidence.command.explains_opening(time) && !is_refuted_by_load &&
                             time <= deadline + device_timeout;
-  const Duration timing_error = read_time - std::min(evidence.polls.get_request_time(), time);
+  const bool is_timed =
+      read_time - std::min(evidence.polls.get_request_time(), time) <= max_timing_error ||
+      (is_explained && is_timed_by_load(poll.time, evidence));
   // While a trip is pending, the previous gateway's known samples are up to two periods after its
   // poll.
   const GridTime closed_time = evidence.polls.get_newest_poll()
@@ -41,7 +50,7 @@ OpeningAttribution attribute_opening(const Poll& poll, GridTime read_time,
   const bool may_follow_reclosing =
       !poll.reading.counter &&
       read_time - time >= CurrentMonitor::min_reclosing_time + min_closed_time;
-  return {.event = {is_explained, timing_error <= max_timing_error,
+  return {.event = {is_explained, is_timed,
                     needs_load ? std::optional(OpeningVerdict::TripInterval{write_time, deadline})
                                : std::nullopt},
           .time = time,
@@ -55,9 +64,9 @@ bool may_have_reopened(const Poll& poll, const BreakerEvidence& evidence,
   if (!poll.reading.counter) {
     // The load is no evidence, because a closing onto an isolated line draws none. Neither is a
     // previous gateway's sample, which does not show the time of its poll.
-    const bool was_closed = polls.get_newest_poll() && !polls.get_newest_poll()->reading.is_open;
-    const Duration dead_time = was_closed ? CurrentMonitor::min_reclosing_time : 0s;
-    return now - polls.get_request_time() > dead_time + min_closed_time ||
+    const GridTime earliest_closing_time = std::max(
+        polls.get_request_time(), polls.get_closed_time() + CurrentMonitor::min_reclosing_time);
+    return now - earliest_closing_time > min_closed_time ||
            (evidence.command.is_idle() && evidence.close_lockout.has_unresolved_pulse());
   }
   const Duration unobserved_duration = now - polls.get_observed_time();

@@ -23,6 +23,7 @@ class PollHistory {
   void add_accepted_poll(const Poll& poll) {
     earlier_read_time_ = newest_ ? newest_->time : poll.time;
     newest_ = poll;
+    closed_time_ = poll.reading.is_open ? closed_time_ : poll.request_time;
     response_time_ = observed_time_ = poll.time;
   }
   void add_response(GridTime now) { response_time_ = now; }
@@ -37,17 +38,22 @@ class PollHistory {
   bool is_close_blocked() const { return newest_ && newest_->reading.is_close_blocked; }
   GridTime get_request_time() const { return newest_ ? newest_->request_time : GridTime(); }
   GridTime get_read_time() const { return newest_ ? newest_->time : GridTime(); }
+  /// Of the request of the newest poll that read the breaker closed.
+  GridTime get_closed_time() const { return closed_time_; }
   /// Of the poll before the newest.
   GridTime get_earlier_read_time() const { return earlier_read_time_; }
   /// Of the newest evidence of the position: a poll by any gateway, or the effect of a trip.
   GridTime get_observed_time() const { return observed_time_; }
 
   bool has_gap(GridTime now) const { return now - get_read_time() > device_timeout; }
+  /// Whether any gateway has had evidence of the position within `device_timeout`.
+  bool is_observed(GridTime now) const { return now - observed_time_ <= device_timeout; }
   bool is_reachable(GridTime now) const { return now - response_time_ <= device_timeout; }
 
  private:
   std::optional<Poll> newest_;
   GridTime earlier_read_time_;
+  GridTime closed_time_;
   GridTime response_time_;
   GridTime observed_time_;
 };

@@ -7,6 +7,7 @@
 
 #include "common/core/error.hpp"
 #include "common/input/files.hpp"
+#include "common/transport/scheduling.hpp"
 
 namespace zomara {
 namespace {
@@ -133,6 +134,8 @@ CounterRecords BreakerBank::list_records() const {
 }
 
 void BreakerBank::save_changes(const std::stop_token& stop, CounterRecords saved_records) {
+  // It holds `mutex_`, which the trip path needs, just when a shed has every core busy.
+  set_thread_priority(ThreadPriority::process_bus);
   std::unique_lock lock(mutex_);
   while (change_condition_.wait(lock, stop, [&] { return list_records() != saved_records; })) {
     CounterRecords records = list_records();

@@ -11,9 +11,6 @@
 namespace zomara {
 namespace {
 
-/// After a longer gap between samples, the time of an opening is unknown.
-constexpr Duration max_timing_gap = 100ms;
-
 /// Neighbours log an opening in turn, by their `distance` after the breaker in a ring. The
 /// acknowledgement reaches the whole substation, so normally at most one of them writes. The gaps
 /// grow, because an acknowledgement is also late under overload, which further writes would worsen.
@@ -27,7 +24,7 @@ Duration get_write_delay(std::size_t distance) {
 RelayEventLog::RelayEventLog(const std::vector<FeederId>& substation_feeders,
                              std::uint32_t breaker_index, const DiskContents& disk,
                              DiskWriter& writer)
-    : breaker_index_(breaker_index) {
+    : breaker_index_(breaker_index), timer_(substation_feeders.size()) {
   const std::size_t count = substation_feeders.size();
   logs_.reserve(2 * count);
   for (const BreakerOperation operation : {BreakerOperation::open, BreakerOperation::close}) {
@@ -63,10 +60,9 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
                                      const BackupCommandTracker* backup_commands) {
   prefetch_range(states_);
   const bool is_first_sample = states_.empty();
-  const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
+  timer_.add_sample(sample);
   read_time_ = sample.time;
   const std::uint64_t unread_breakers = std::exchange(unknown_breakers_, sample.unknown_breakers);
-  const std::uint64_t untimed_breakers = unread_breakers | sample.untimed_openings;
   const std::uint64_t unconfirmed_breakers = unread_breakers & unsaved_counters_;
   states_.resize(get_opening_logs().size());
   if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
@@ -81,14 +77,13 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
                           (unsaved_counters_ >> breaker_index_ & 1) != 0 &&
                           (was_count_provisional || !states_[breaker_index_].is_open);
   for (std::size_t index = 0; index < states_.size(); ++index) {
-    if (states_[index] != sample.breakers[index] || is_first_sample) {
-      // A gateway that corrects a provisional count reveals a closing of unknown time.
-      const std::uint64_t untimed_closings =
-          sample.breakers[index].is_open ? untimed_breakers | unknown_breakers_ : unread_breakers;
-      const bool is_timed = is_continuous && (untimed_closings >> index & 1) == 0;
-      observe_closing(now, index, sample.breakers[index],
-                      is_timed ? std::optional(sample.time) : std::nullopt, commands);
+    if (states_[index] == sample.breakers[index] && !is_first_sample) {
+      continue;
     }
+    observe_closing(now, index, sample.breakers[index], timer_.find_closing_time(sample, index),
+                    commands);
+    const std::optional<GridTime> opening_time = timer_.find_opening_time(sample, index);
+    timer_.finish_movement(sample, index);
     const std::uint32_t previous_count = states_[index].operation_count;
     states_[index] = sample.breakers[index];
     const std::uint32_t count = states_[index].operation_count;
@@ -116,8 +111,8 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
       } else if (backup_commands != nullptr) {
         record = backup_commands->describe_opening(index, previous_count, is_explained);
       }
-      if (is_continuous && (untimed_breakers >> index & 1) == 0) {
-        record.set_opened_ns(to_nanoseconds(sample.time));
+      if (opening_time) {
+        record.set_opened_ns(to_nanoseconds(*opening_time));
       }
       record.set_operation_count(count);
       logs_[index].add_record(now, std::move(record));

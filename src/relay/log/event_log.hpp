@@ -10,6 +10,7 @@
 #include "relay/log/backup_command_tracker.hpp"
 #include "relay/log/breaker_log.hpp"
 #include "relay/log/command_tracker.hpp"
+#include "relay/log/movement_timer.hpp"
 
 namespace zomara {
 
@@ -62,6 +63,7 @@ class RelayEventLog {
   /// correct the count.
   bool is_count_provisional_ = false;
   GridTime read_time_;
+  MovementTimer timer_;
   std::uint64_t unsaved_counters_ = 0;
   std::uint64_t unknown_breakers_ = 0;
   std::vector<BreakerState> states_;  ///< By breaker index; empty before the first sample.

@@ -40,6 +40,13 @@ TEST_F(TripFitTest, MeasuresOnceAndFitsTheTimeOfTheTrip) {
   EXPECT_NEAR(to_seconds(measurements[0].onset - trip_time), 0, 0.004);
 }
 
+TEST_F(TripFitTest, DiscardsATripWithAnUntimedOpening) {
+  TripRecording recording(grid, peak);
+  recording.untimed_feeders = {FeederId{0}};
+  recording.schedule_trip(UnitId{0});
+  EXPECT_TRUE(recording.collect_trips().empty());
+}
+
 TEST_F(TripFitTest, MeasuresWithSlowTelemetryAt60HzAndWithOtherFilters) {
   for (PlantSettings settings : {PlantSettings{.telemetry_period_s = 10, .telemetry_delay_s = 4},
                                  PlantSettings{.nominal_hz = 60}, PlantSettings{.filter_cycles = 1},

@@ -90,7 +90,8 @@ class TripRecording {
   }
 
   Plant plant;
-  std::set<BusId> silent_buses;  ///< Their relays send no reports.
+  std::set<BusId> silent_buses;        ///< Their relays send no reports.
+  std::set<FeederId> untimed_feeders;  ///< No record of their openings has a time.
 
  private:
   static constexpr std::uint32_t concentrator_count = 3;
@@ -118,6 +119,12 @@ class TripRecording {
     for (const BreakerRecord& opening : plant.take_record().breakers) {
       wire::LogRecord record;
       record.set_feeder(to_index(opening.feeder));
+      record.set_operation_count(opening.operation_count);
+      // A relay that missed samples reports the opening before a neighbour that has its time.
+      recorder_.add_opening(record);
+      if (untimed_feeders.contains(opening.feeder)) {
+        continue;
+      }
       record.set_opened_ns(to_nanoseconds(plant.get_time()));
       if (random_.draw_bernoulli(0.9)) {
         record.set_load_mw(static_cast<float>(filters_[record.feeder()].get_load_mw()));

@@ -379,6 +379,18 @@ TEST_F(Tables, SlowDeviceIsSilentAndUnreachableDeviceIsDisarmed) {
   EXPECT_EQ(rows[1].state(), wire::FEEDER_ARMED);
 }
 
+TEST_F(Tables, UnreachableDeviceIsDisarmedByTheFirstTableAfterItsLastReadingExpires) {
+  feeders[1].is_read = false;
+  run_for(reading_timeout);
+  wire::Message message;
+  message.mutable_device_fault()->set_kind(wire::DEVICE_BREAKER);
+  message.mutable_device_fault()->add_feeders(1);
+  CoordinatorOutput output;
+  get_leader().handle_message(now, {Role::devices, 0}, message, output);
+  run_for(1500ms);
+  EXPECT_EQ(rows[1].state(), wire::FEEDER_DISARMED);
+}
+
 TEST_F(Tables, SlowDeviceDoesNotDisarmACutOffRelayBeforeItsTableExpires) {
   feeders[1].is_read = feeders[1].is_reporting = false;
   wire::Message message;

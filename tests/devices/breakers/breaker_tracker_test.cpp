@@ -242,6 +242,17 @@ TEST_F(PendingCommandTest, TripWaitsOnlyForADeviceThatKeepsResponding) {
   EXPECT_FALSE(tracker.accepts_command(now + 600ms, command));
 }
 
+TEST_F(PendingCommandTest, BreakerWithUnusableInputsGetsNoTripUntilItIsReadAgain) {
+  load_mw = 2;
+  start_tracker(false);
+  run_for(device_timeout);
+  EXPECT_TRUE(tracker.accepts_command(now, {.expiry = now}));
+  run_for(sample_period);
+  EXPECT_FALSE(tracker.accepts_command(now, {.expiry = now}));
+  poll_for(sample_period, false, 0);
+  EXPECT_TRUE(tracker.accepts_command(now, {.expiry = now}));
+}
+
 TEST_F(PendingCommandTest, PromptOpeningIsExplainedAcrossARestart) {
   start_tracker(false);
   write_command();
@@ -267,9 +278,11 @@ TEST_F(PendingCommandTest, OpeningInAnOutageIsExplainedOnlyIfTheLoadStoppedAfter
         EXPECT_FALSE(get_status().is_known);
         load_mw *= 0;
         run_for(20s);
-        EXPECT_EQ(read_opening(),
-                  result != WriteResult::unsent && delay == 80ms && flowing_mw == 2);
-        EXPECT_FALSE(tracker.is_opening_timed());
+        const bool is_shown_by_load =
+            result != WriteResult::unsent && delay == 80ms && flowing_mw == 2;
+        EXPECT_EQ(tracker.is_interrupted(), is_shown_by_load);
+        EXPECT_EQ(read_opening(), is_shown_by_load);
+        EXPECT_EQ(tracker.is_opening_timed(), is_shown_by_load);
       }
     }
   }
@@ -301,7 +314,32 @@ TEST_F(PendingCommandTest, ClosedContactIsUnknownAfterATripHasInterruptedTheLoad
   poll_for(400ms, false, 0);
   EXPECT_FALSE(get_status().is_known);
   EXPECT_TRUE(read_opening());
+  EXPECT_TRUE(tracker.is_opening_timed());
+}
+
+TEST_F(PendingCommandTest, LoadThatStopsInAGapOfTheSamplesDoesNotDateAnOpening) {
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  load_mw = std::nan("");
+  poll_for(120ms, false, 0);
+  load_mw = 0;
+  poll_for(200ms, false, 0);
+  EXPECT_TRUE(read_opening());
   EXPECT_FALSE(tracker.is_opening_timed());
+}
+
+TEST_F(PendingCommandTest, SuccessorExplainsATripThatItWroteBeforeItsFirstPollAndSample) {
+  for (const bool was_known : {true, false}) {
+    restart_tracker();
+    tracker.confirm_state({});
+    tracker.inherit_observation(now - 60ms, was_known, false);
+    EXPECT_EQ(tracker.accepts_command(now, {.expiry = now}), was_known);
+    write_command();
+    run_for(60ms);
+    EXPECT_EQ(read_opening(), was_known);
+    EXPECT_FALSE(accepts_close()) << "nothing showed it closed after the write";
+  }
 }
 
 TEST_F(PendingCommandTest, IsInterruptedFromTheSampleThatShowsATripUntilItCloses) {
@@ -547,6 +585,18 @@ TEST_F(UnobservedBreakerTest, RefusesToCloseAfterAnUnobservedIntervalWithoutACou
     poll_for(1s, false);
     poll_for(1s, true);
     EXPECT_FALSE(tracker.get_record().is_unobserved);
+  }
+}
+
+TEST_F(UnobservedBreakerTest, PollingGapHidesNoReclosingWithinTheDeadTimeOfTheOpening) {
+  for (const Duration gap : {260ms, 280ms}) {
+    restart_tracker();
+    tracker.confirm_state({});
+    poll_for(1s, false);
+    poll_for(sample_period, true);
+    run_for(gap);
+    poll_for(1s, true);
+    EXPECT_EQ(tracker.get_record().is_unobserved, gap == 280ms);
   }
 }
 

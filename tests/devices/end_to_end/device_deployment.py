@@ -51,6 +51,14 @@ def serve_devices(servers):
     asyncio.run(serve_all())
 
 
+def run_as_device(target, *arguments):
+    """Real devices do not share the hosts' cores. At a normal priority, the hosts' real-time
+    threads would delay these for over 60 ms in a shed, which a gateway takes for an outage."""
+    with contextlib.suppress(PermissionError):  # The hosts then have no real-time priority either.
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    target(*arguments)
+
+
 class DeviceDeployment(contextlib.ExitStack):
     def __init__(self, options, directory):
         super().__init__()
@@ -72,7 +80,7 @@ class DeviceDeployment(contextlib.ExitStack):
         self.hosts = {}
 
     def start_process(self, target, *arguments):
-        process = multiprocessing.Process(target=target, args=arguments)
+        process = multiprocessing.Process(target=run_as_device, args=(target, *arguments))
         process.start()
         self.callback(process.kill)
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/protocol/log_limits.hpp"
 #include "relay/log/breaker_log.hpp"
 #include "relay/node/relay_fixture.hpp"
 
@@ -46,6 +47,31 @@ TEST_F(ClosingLogTest, RecordsTheTimesOfAnOrderedClosing) {
   EXPECT_EQ(record.closing().cause(), wire::CAUSE_OPERATOR);
   EXPECT_EQ(record.closing().command_ns(), to_nanoseconds(command_time));
   EXPECT_EQ(record.closing().closed_ns(), to_nanoseconds(now.grid));
+}
+
+TEST_F(ClosingLogTest, RecordsTheTimeOfAClosingThatIsUnknownDuringItsTravel) {
+  order_closing();
+  unknown_breakers = 1U << own_index;
+  run_for(600ms);
+  unknown_breakers = 0;
+  close_breaker();
+  const wire::Closing closing = list_closings().at(0).closing();
+  EXPECT_EQ(closing.cause(), wire::CAUSE_OPERATOR);
+  EXPECT_EQ(closing.closed_ns(), to_nanoseconds(now.grid));
+}
+
+TEST_F(ClosingLogTest, OmitsTheTimeWhenAGatewayCorrectsTheStateOnItsOldDisk) {
+  log_opening();
+  close_breaker();
+  run_for(1s);
+  acknowledge_record(list_closings().at(0));
+  messages.clear();
+  unknown_breakers = 1U << own_index;
+  breakers[own_index].is_open = true;
+  run_for(100ms);
+  unknown_breakers = 0;
+  close_breaker();
+  EXPECT_FALSE(std::ranges::any_of(list_closings(), has_operation_time));
 }
 
 TEST_F(ClosingLogTest, AttributesAnUncommandedClosingToAnExternalCause) {

@@ -52,7 +52,7 @@ void RelayFixture::deliver_sample(GridTime time) {
   relay->handle_sample(
       now,
       {time, frequency_hz, 1, load_mw, breakers, unsaved_counters, unknown_breakers,
-       unexplained_openings, untimed_openings, 0, unobserved_breakers},
+       unexplained_openings, untimed_openings, interrupted_breakers, unobserved_breakers},
       output);
   perform_output(output);
 }

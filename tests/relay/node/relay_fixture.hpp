@@ -51,6 +51,7 @@ class RelayFixture : public testing::Test {
   std::uint64_t unknown_breakers = 0;
   std::uint64_t unexplained_openings = 0;
   std::uint64_t untimed_openings = 0;
+  std::uint64_t interrupted_breakers = 0;
   std::uint64_t unobserved_breakers = 0;
   DiskContents disk;
   DiskMode disk_mode = DiskMode::working;

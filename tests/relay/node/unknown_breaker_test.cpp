@@ -100,6 +100,39 @@ TEST_F(UnknownBreakerTest, InterruptedBreakerIsOpenForTheShedAndNotForTheLog) {
   EXPECT_TRUE(list_sent_records().empty());
 }
 
+TEST_F(UnknownBreakerTest, OpeningHasTheTimeAtWhichItsTripStoppedTheLoad) {
+  run_until_trip();
+  unknown_breakers = interrupted_breakers = 1 << own_index;
+  run_for(sample_period);
+  const GridTime interruption_time = now.grid;
+  run_for(2s);
+  unknown_breakers = 0;
+  open_breaker(own_index);
+  run_for(100ms);
+  EXPECT_EQ(list_sent_records().at(0).opened_ns(), to_nanoseconds(interruption_time));
+}
+
+TEST_F(UnknownBreakerTest, InterruptionAfterAGapInTheSamplesGivesNoTime) {
+  run_until_trip();
+  advance_clock(200ms);
+  unknown_breakers = interrupted_breakers = 1 << own_index;
+  run_for(60ms);
+  unknown_breakers = 0;
+  open_breaker(own_index);
+  run_for(100ms);
+  EXPECT_FALSE(list_sent_records().at(0).has_opened_ns());
+}
+
+TEST_F(UnknownBreakerTest, OpeningThatASlowDeviceReadsInTimeHasItsTime) {
+  run_until_trip();
+  unknown_breakers = 1 << own_index;
+  run_for(120ms);
+  unknown_breakers = 0;
+  open_breaker(own_index);
+  run_for(sample_period);
+  EXPECT_EQ(list_sent_records().at(0).opened_ns(), to_nanoseconds(now.grid));
+}
+
 TEST_F(UnknownBreakerTest, StaysOpeningUntilItIsRead) {
   run_until_trip();
   unknown_breakers = 1 << own_index;
