@@ -9,7 +9,7 @@ after an archive, even with `issued_s`.
 supersede a command.
 
 **Fix.** Audit entries mark system-wide changes. A trim records its limit, and supersedes every command issued before
-it. A client that sends no `issued_s` cannot be helped: a paused coordinator cannot tell when a request was sent.
+it. A client that sends no `issued_s` was [helped later](undated-commands.md), in part.
 
 **Cost.** None measured.
 

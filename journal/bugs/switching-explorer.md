@@ -41,3 +41,19 @@ Four faults at the code's boundaries are part of the test. These twelve were edi
 
 The first run reported two more faults of the test: a crew closed one breaker twice in one sample, and the operator acknowledged a rollback
 although a tag had been refused. With those corrected, all 745,360 schedules kept every promise. The twelve edits were not repeated at this depth.
+
+## Named sheds, joined restores and delayed commands
+
+The explorer had none of these, and testers found [a bug in each](later-intent-undone.md). It gained a named shed, a 3 s failure of every link,
+a restore with an old time of issue, a restore of another bus, and a command that arrives 2 s late. Its check of a suspended rotating outage had
+accepted any `resume` that was answered after the trip, and now needs one that was issued after it. On the code before the fixes it reported:
+
+| Violation | One schedule, with times in ms |
+|---|---|
+| `later_opening_closed` | `old_restore_arrives` 0, `restore_other_bus` 0, and almost any third event |
+| `halted_outage_switched` | `plan_outage` 2600, `abort` 4600, a delayed `resume_outage` or `end_outage` 5600, `unit_trips` 5900 |
+| `named_shed_undone` | `plan_outage` 2600, `shed_0_and_1_by_name` 5600 |
+| `named_shed_undone`, which no tester had seen | `restore_all` 0, `shed_0_and_1_by_name` 1340, while a close order is in flight |
+| `named_shed_stopped_without_alarm` | `shed_0_and_1_by_name` 2600, `links_fail` 2740 |
+
+That run took 50 core-seconds against 26 before, so the default now has fewer times and events for the new starts, and takes about 33.

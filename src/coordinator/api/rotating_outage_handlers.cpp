@@ -162,7 +162,8 @@ HttpResponse get_outage_preview(const ApiRequest& request) {
   require_reachable_fleet(request);
   wire::SwitchingState state = request.coordinator.get_switching_state();
   const SwitchingResult result =
-      start_rotating_outage(command, request.account.name, request.get_summary().context, state);
+      start_rotating_outage(command, {request.account.name, request.get_summary().context.now},
+                            request.get_summary().context, state);
   if (!result.is_accepted) {
     state.Clear();
   }

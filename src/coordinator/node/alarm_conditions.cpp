@@ -260,6 +260,30 @@ void add_rotating_outage_alarms(GridTime now, const Observations& node,
   }
 }
 
+/// `program` opens feeders. Its alarm ends with the next program of its kind, or with a restore.
+void add_stopped_program_alarm(GridTime now, const std::string& id, std::string_view title,
+                               const wire::SwitchingProgram& program,
+                               const wire::SwitchingProgram& restore, std::vector<Alarm>& alarms) {
+  constexpr Duration max_duration = 1h;
+  if (program.status() != wire::PROGRAM_STOPPED || program.stop_reason() == "restore" ||
+      (restore.id() > program.id() && restore.switched_count() > 0) ||
+      now > to_grid_time(program.deadline_ns()) + max_duration) {
+    return;
+  }
+  std::set<FeederId> feeders;
+  for (const wire::SwitchTarget& target : program.shed_plan().named_targets()) {
+    feeders.insert(FeederId{target.feeder()});
+  }
+  for (const std::uint32_t index : program.failed_feeders()) {
+    feeders.insert(FeederId{index});
+  }
+  alarms.push_back({id,
+                    warning,
+                    fmt::format("The last {} stopped early: {}. Feeders that it opened: {}.", title,
+                                program.stop_reason(), program.switched_count()),
+                    {feeders.begin(), feeders.end()}});
+}
+
 void add_shed_alarms(const Observations& node, std::vector<Alarm>& alarms) {
   Alarm alarm{load_shed_alarm_id, critical};
   const std::vector<LastKnownPosition> positions = list_last_known_positions(node);
@@ -465,6 +489,11 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   add_table_alarms(now.grid, node, alarms);
   add_grid_alarms(now.grid, node, alarms);
   add_shed_alarms(node, alarms);
+  const wire::SwitchingState& switching = node.switching;
+  add_stopped_program_alarm(now.grid, "shed_stopped", "manual shed", switching.manual_shed(),
+                            switching.restore(), alarms);
+  add_stopped_program_alarm(now.grid, "open_dead_stopped", "opening of dead feeders",
+                            switching.dead_area_opening(), switching.restore(), alarms);
   add_rotating_outage_alarms(now.grid, node, alarms);
   if (!node.servers.webhook_alarm.empty()) {
     alarms.push_back({webhook_alarm_id, warning, node.servers.webhook_alarm});

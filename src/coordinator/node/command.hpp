@@ -70,7 +70,7 @@ struct OperatorCommand {
   std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand, TrimCommand, ShadowCommand,
                LineCommand, ApprovalCommand>
       action;
-  /// When the client first sent it. Without one, it counts as issued when it is executed.
+  /// When the client first sent it. Without one, the leader applies `infer_issue_time`.
   std::optional<GridTime> issue_time;
   std::string note;              ///< The reason for a change.
   bool needs_approval = false;   ///< The change is stored as a proposal.

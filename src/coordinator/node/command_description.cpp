@@ -32,9 +32,14 @@ struct DescriptionVisitor {
     add_field("inhibit_duration_s", change.inhibit_duration_s);
     add_field("rotation_period_s", change.rotation_period_s);
     add_field("reserve_credit", change.reserve_credit);
+    std::vector<std::string> unit_fields;
     for (const std::uint32_t unit : change.units) {
-      fields.push_back(fmt::format("{} {}", change.is_armed == true ? "arm" : "disarm",
-                                   grid.units.at(unit).name));
+      unit_fields.push_back(fmt::format("{} {}", change.is_armed == true ? "arm" : "disarm",
+                                        grid.units.at(unit).name));
+    }
+    if (!unit_fields.empty()) {
+      fields.push_back(
+          format_list(unit_fields, change.is_armed == true ? "units to arm" : "units to disarm"));
     }
     if (change.should_reset_price) {
       fields.emplace_back("reset continuity_price");
@@ -59,7 +64,7 @@ struct DescriptionVisitor {
 
   Description operator()(const LineCommand& command) const {
     return {fmt::format("Mark {} service: {}", command.is_out_of_service ? "out of" : "in",
-                        fmt::join(get_line_names(grid, command.lines), ", ")),
+                        format_list(get_line_names(grid, command.lines), "lines")),
             {},
             stored::COMMAND_SETTINGS,
             false,
@@ -129,7 +134,7 @@ struct DescriptionVisitor {
 
   Description operator()(const TagCommand& command) const {
     if (!command.tag_ids.empty()) {
-      return {fmt::format("Remove do-not-close tag {}{}", fmt::join(command.tag_ids, ", "),
+      return {fmt::format("Remove do-not-close tag {}{}", format_list(command.tag_ids, "ids"),
                           format_note(command.note)),
               command.feeders};
     }
@@ -179,16 +184,24 @@ struct DescriptionVisitor {
     return format_names(" at ", names);
   }
 
-  /// A list that would not fit into a description is replaced by its hash.
+  /// A list of over `max_size` bytes is replaced by its count, `noun` and hash. The default leaves
+  /// room in a description for a note, or for the other fields of a change.
+  template <typename Items>
+  static std::string format_list(const Items& items, std::string_view noun,
+                                 std::size_t max_size = 700) {
+    std::string text = fmt::format("{}", fmt::join(items, ", "));
+    if (text.size() <= max_size) {
+      return text;
+    }
+    const std::string hash = hash_content(text);
+    return fmt::format("{} {} with hash {:02x}", items.size(), noun,
+                       fmt::join(std::vector<std::uint8_t>(hash.begin(), hash.end()), ""));
+  }
+
+  /// A description can have two of these.
   static std::string format_names(std::string_view prefix, const std::vector<std::string>& names) {
     constexpr std::size_t max_list_size = 300;
-    const std::string text = fmt::format("{}", fmt::join(names, ", "));
-    if (text.size() > max_list_size) {
-      const std::string hash = hash_content(text);
-      return fmt::format("{}{} names with hash {:02x}", prefix, names.size(),
-                         fmt::join(std::vector<std::uint8_t>(hash.begin(), hash.end()), ""));
-    }
-    return names.empty() ? "" : std::string(prefix) + text;
+    return names.empty() ? "" : std::string(prefix) + format_list(names, "names", max_list_size);
   }
 
   static std::string format_note(const std::string& note) {

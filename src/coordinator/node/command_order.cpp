@@ -9,6 +9,28 @@ namespace {
 /// Clients estimate the sample clock, so commands issued closer together apply in order of arrival.
 constexpr Duration issue_time_tolerance = 100ms;
 
+/// A client can wait this long after a failover for the previous leader's answer.
+constexpr Duration max_retry_delay = 10s;
+
+/// False for a command whose refusal as superseded could leave a crew or the grid unprotected, and
+/// for one that undoes nothing.
+bool can_undo_later_event(const OperatorCommand& command) {
+  const auto* action = std::get_if<SwitchingCommand>(&command.action);
+  if (action == nullptr) {
+    return std::holds_alternative<SettingsChange>(command.action) ||
+           std::holds_alternative<ShadowCommand>(command.action) ||
+           std::holds_alternative<LineCommand>(command.action);
+  }
+  if (const auto* tag = std::get_if<TagCommand>(action)) {
+    return !tag->is_tagged;
+  }
+  if (const auto* outage = std::get_if<OutageActionCommand>(action)) {
+    return outage->action == OutageAction::resume || outage->action == OutageAction::end;
+  }
+  return std::holds_alternative<RestoreCommand>(*action) ||
+         std::holds_alternative<OutagePlanCommand>(*action);
+}
+
 /// A change of settings that names no feeder or line concerns the fleet's settings.
 bool is_system_wide(const stored::AuditEntry& entry) {
   return entry.has_system_setting() || (entry.feeders().empty() && entry.lines().empty());
@@ -62,6 +84,18 @@ const stored::AuditEntry* find_superseding_entry(const Entries& entries,
 }
 
 }  // namespace
+
+Failover find_failover(const CommittedState& state, GridTime now) {
+  std::int64_t start_ns =
+      state.tables.records.empty() ? 0 : state.tables.records.back().committed_ns();
+  start_ns = std::max(start_ns, state.audit.empty() ? 0 : state.audit.back().time_ns());
+  return {to_grid_time(start_ns), now};
+}
+
+GridTime infer_issue_time(const OperatorCommand& command, const Failover& failover, GridTime now) {
+  const bool may_be_retry = failover.start != GridTime() && now - failover.end < max_retry_delay;
+  return may_be_retry && can_undo_later_event(command) ? std::min(failover.start, now) : now;
+}
 
 bool is_after_issue(const stored::AuditEntry& command, GridTime time) {
   return time <= to_grid_time(command.time_ns()) &&

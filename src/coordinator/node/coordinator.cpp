@@ -70,7 +70,7 @@ struct Coordinator::Implementation {
   void apply_event(Now now, ReplicaEvent event, CoordinatorOutput& output) {
     if (event == ReplicaEvent::elected) {
       evaluate_alarms(now);  // The leader clears the committed alarms that it lacks.
-      leader.emplace(node);
+      leader.emplace(node, now.grid);
       output.log_lines.push_back(
           fmt::format("elected leader for term {}", node.replica.get_mirror().get_head().term()));
     } else if (event == ReplicaEvent::committed) {

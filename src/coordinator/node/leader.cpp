@@ -80,6 +80,9 @@ void add_deferred_records(GridTime now, Observations& node, WriteBatch& batch) {
 }  // namespace
 
 void Leader::add_command(Now now, OperatorCommand command, CoordinatorOutput& output) {
+  if (!command.issue_time) {
+    command.issue_time = infer_issue_time(command, failover_, now.grid);
+  }
   if (!commands_.add_command(now.monotonic, std::move(command), output.command_results)) {
     ++node_.counters.commands_dropped;
   }

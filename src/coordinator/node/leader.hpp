@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/node/command_order.hpp"
 #include "coordinator/node/command_queue.hpp"
 #include "coordinator/node/log_writer.hpp"
 #include "coordinator/node/observations.hpp"
@@ -13,11 +14,12 @@ namespace zomara {
 /// whatever is due: a command or a switching step, log records, a table and slow records.
 class Leader {
  public:
-  explicit Leader(Observations& node)
+  Leader(Observations& node, GridTime now)
       : node_(node),
         tables_(node),
         log_(node, BreakerOperation::open),
-        closings_(node, BreakerOperation::close) {}
+        closings_(node, BreakerOperation::close),
+        failover_(find_failover(node.get_state(), now)) {}
 
   void add_command(Now now, OperatorCommand command, CoordinatorOutput& output);
 
@@ -37,6 +39,7 @@ class Leader {
   LogWriter log_;
   LogWriter closings_;
   CommandQueue commands_;
+  Failover failover_;
   GridTime switching_step_time_;
   GridTime switch_order_time_;
   bool was_last_write_automatic_ = false;

@@ -53,7 +53,7 @@ void add_last_opening(FeederId feeder, const FleetState& fleet, const CommittedS
   if (status.breaker.is_open && result.load_mw == 0) {
     result.load_mw = (*context.grid)[feeder].peak_mw;
   }
-  context.last_incident = std::max(context.last_incident, std::optional(result.opening_time));
+  context.last_opening = std::max(context.last_opening, result.opening_time);
 }
 
 /// Revisions only append units and lines, so `telemetry` from another revision fits `grid` while

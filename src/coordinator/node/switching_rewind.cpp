@@ -29,6 +29,7 @@ class Rewinder {
 
   void rewind_outage(wire::OutagePlan& plan) {
     rewind_time(plan.confirmed_ns(), [&](std::int64_t now_ns) { plan.set_confirmed_ns(now_ns); });
+    rewind_time(plan.split_ns(), [&](std::int64_t now_ns) { plan.set_split_ns(now_ns); });
     for (wire::HeldOpening& opening : *plan.mutable_held_openings()) {
       rewind_time(opening.opened_ns(), [&](std::int64_t now_ns) { opening.set_opened_ns(now_ns); });
     }

@@ -121,6 +121,7 @@ void attribute_openings(const wire::SwitchingState& state, SwitchingContext& con
     }
   }
   context.last_automatic_opening = find_last_automatic_opening(order_times, context);
+  context.last_incident = std::max(context.last_incident, context.last_automatic_opening);
   // An opening that only a field check found may have been a cut-off relay's shed for the last
   // fall before that check.
   for (const FeederId feeder : list_unconfirmed_openings(context, state)) {

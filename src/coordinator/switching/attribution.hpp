@@ -27,8 +27,8 @@ std::vector<wire::SwitchTarget> list_unseen_openings(const SwitchingContext& con
 /// Returns the time until which a manual order can have opened `feeder`, or the epoch.
 GridTime find_order_deadline(const wire::SwitchingState& state, FeederId feeder);
 
-/// Sets `last_automatic_opening`, and `is_presumed_shed` for each opening of unknown cause that
-/// happened while a manual order or an automatic cut required it.
+/// Sets `last_automatic_opening`, adds it to `last_incident`, and sets `is_presumed_shed` for each
+/// opening of unknown cause that happened while a manual order or an automatic cut required it.
 void attribute_openings(const wire::SwitchingState& state, SwitchingContext& context);
 
 }  // namespace zomara

@@ -71,8 +71,10 @@ struct SwitchingContext {
   std::optional<GridTime> steady_since;  ///< `SteadyMonitor::get_steady_since(now)`.
   /// The newest opening, committed or only seen, that may have been automatic.
   std::optional<GridTime> last_automatic_opening;
-  /// The newest opening of any cause, unit trip or excursion. Breakers must be read after it.
+  /// The newest automatic opening, unit trip or excursion. Breakers must be read or field-checked
+  /// after it.
   std::optional<GridTime> last_incident;
+  GridTime last_opening;              ///< Of any cause. It voids a reading, but no field check.
   GridTime last_unit_trip;            ///< When telemetry reported it, or the epoch.
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
   std::string loss_mark;              ///< Changes with each accepted loss of stored writes.

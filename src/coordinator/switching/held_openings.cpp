@@ -79,6 +79,17 @@ void update_held_openings(const std::vector<wire::BreakerOrder>& obeyed_orders,
   });
 }
 
+void release_held_openings(const std::set<FeederId>& feeders, GridTime now,
+                           wire::OutagePlan& plan) {
+  erase_elements_if(*plan.mutable_held_openings(), [&](const wire::HeldOpening& opening) {
+    const bool is_released = feeders.contains(FeederId{get_feeder_index(opening)});
+    if (is_released) {
+      record_closing(opening, now, plan);
+    }
+    return is_released;
+  });
+}
+
 Duration get_off_duration(const wire::OutageMember& member, const wire::OutagePlan& plan,
                           GridTime now) {
   const wire::HeldOpening* opening = find_held_opening(plan, FeederId{member.feeder()});

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <vector>
+
 #include <algorithm>
 
 #include "coordinator/switching/context.hpp"
@@ -40,6 +43,9 @@ bool is_outage_opening(FeederId feeder, const BreakerState& breaker,
 /// attributes to a trip or a crew.
 void update_held_openings(const std::vector<wire::BreakerOrder>& obeyed_orders,
                           const SwitchingContext& context, wire::SwitchingProgram& program);
+
+/// Removes the openings of `feeders`, which `plan` then replaces and never closes.
+void release_held_openings(const std::set<FeederId>& feeders, GridTime now, wire::OutagePlan& plan);
 
 /// Returns for how long `plan` has kept `member` open.
 Duration get_off_duration(const wire::OutageMember& member, const wire::OutagePlan& plan,

@@ -163,7 +163,9 @@ Interlock check_frequency_steady(const SwitchingContext& context) {
 Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state) {
   Interlock interlock{.name = "log_complete", .refusal_reason = "log_incomplete"};
   const UnseenSheds unseen = find_unseen_sheds(context, state);
-  const GridTime since = std::max(context.last_incident.value_or(GridTime()), unseen.fall_time);
+  const GridTime incident_time =
+      std::max(context.last_incident.value_or(GridTime()), unseen.fall_time);
+  const GridTime since = std::max(incident_time, context.last_opening);
   const std::vector<GridTime> confirmation_times = list_confirmation_times(*context.grid, state);
   const std::vector<FeederId> closing = list_unseen_closings(context, state);
   std::size_t unread_count = 0;
@@ -183,7 +185,8 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
     // A breaker can obey an order just after its substation has become unreachable, and an incident
     // can precede this coordinator's frequency measurements.
     const bool is_read =
-        read_time > since &&
+        (read_time > since ||
+         (!feeder.is_known && find_field_check_time(state, substation) > incident_time)) &&
         (feeder.is_known || (read_time > context.steady_since.value_or(GridTime::max()) &&
                              (read_time > unseen.swing_time ||
                               find_field_check_time(state, substation) == read_time) &&

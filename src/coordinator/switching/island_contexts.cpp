@@ -21,8 +21,9 @@ SwitchingContext restrict_context(SwitchingContext context, std::size_t island_i
   context.steady_since = island.is_dead ? context.now : island.steady_since;
   context.last_unit_trip = island.last_unit_trip;
   context.last_incident = std::max(island.last_excursion, island.last_unit_trip);
+  context.last_opening = GridTime();
   for (const FeederId id : context.ranking) {
-    context.last_incident = std::max(*context.last_incident, context[id].opening_time);
+    context.last_opening = std::max(context.last_opening, context[id].opening_time);
   }
   // The mean over all islands can hide a fall in one, so any sample may have been a swing.
   context.last_swing = context.now;

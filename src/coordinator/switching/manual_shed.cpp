@@ -8,6 +8,7 @@
 
 #include "coordinator/switching/attribution.hpp"
 #include "coordinator/switching/executor.hpp"
+#include "coordinator/switching/intent.hpp"
 #include "coordinator/switching/order.hpp"
 #include "coordinator/switching/repeated_field.hpp"
 #include "coordinator/switching/shed_selection.hpp"
@@ -71,6 +72,7 @@ struct ShedProgress {
   double remaining_mw = 0;
   bool has_unread_order = false;
   bool has_unreachable_feeder = false;  ///< That it could otherwise open.
+  bool awaits_named_feeder = false;     ///< Its relay is unreachable.
   std::vector<FeederId>
       candidates;  ///< The unnamed feeders that can be opened now, cheapest first.
   std::vector<FeederId>
@@ -88,6 +90,7 @@ ShedProgress get_progress(const wire::SwitchingProgram& program, const Switching
   const bool is_test = is_trip_test(context);
   for (const FeederId id : context.ranking) {
     const SwitchingFeeder& feeder = context[id];
+    progress.has_unread_order |= named.contains(id) && has_unseen_closing(id, context, state);
     if (!is_shed_permitted(id, context) ||
         (feeder.load_mw <= 0 && !is_test && !named.contains(id)) || has_failed(program, id) ||
         std::ranges::count(unread, to_index(id), &wire::SwitchTarget::feeder) > 0) {
@@ -97,6 +100,7 @@ ShedProgress get_progress(const wire::SwitchingProgram& program, const Switching
       (named.contains(id) ? progress.feeders : progress.candidates).push_back(id);
     } else {
       progress.has_unreachable_feeder = true;
+      progress.awaits_named_feeder |= named.contains(id);
     }
   }
   double remaining_mw = progress.remaining_mw;
@@ -157,13 +161,20 @@ void add_deferred_load(wire::SwitchingProgram& program) {
 }
 
 /// No other feeder replaces a named one, whoever has opened it.
-void remove_opened_targets(const SwitchingContext& context, wire::SwitchingProgram& program) {
+void remove_opened_targets(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& program = *state.mutable_manual_shed();
   erase_elements_if(
       *program.mutable_shed_plan()->mutable_named_targets(), [&](const wire::SwitchTarget& target) {
-        const bool has_opened =
-            context.feeders[target.feeder()].breaker.operation_count > target.operation_count();
-        program.set_requested_mw(program.requested_mw() - (has_opened ? target.load_mw() : 0));
-        return has_opened;
+        const FeederId feeder{target.feeder()};
+        const BreakerState& breaker = context[feeder].breaker;
+        // A target that was open when it was named has an equal count, and can still close.
+        const bool has_opened = breaker.operation_count > target.operation_count() ||
+                                breaker == BreakerState{target.operation_count(), true};
+        if (!has_opened || has_unseen_closing(feeder, context, state)) {
+          return false;
+        }
+        program.set_requested_mw(program.requested_mw() - target.load_mw());
+        return true;
       });
 }
 
@@ -218,10 +229,12 @@ SwitchingResult add_ranked_load(double mw, const SwitchingContext& context,
 }
 
 SwitchingResult add_named_load(const ManualShedCommand& command, const SwitchingContext& context,
-                               wire::SwitchingProgram& program) {
-  SwitchingResult result = select_named_feeders(command, list_named_feeders(program), context);
+                               wire::SwitchingState& state, wire::SwitchingProgram& program) {
+  SwitchingResult result =
+      select_named_feeders(command, list_named_feeders(program), context, state);
   if (result.is_accepted) {
-    std::vector<wire::SwitchTarget> targets;
+    std::vector<wire::SwitchTarget> targets =
+        transfer_openings(result.feeders, program.id(), context.now, state);
     for (const FeederId feeder : result.feeders) {
       targets.push_back(make_target(feeder, context));
     }
@@ -241,7 +254,7 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   wire::SwitchingState& state) {
   wire::SwitchingProgram program = select_program(operator_name, context, state);
   SwitchingResult result = command.has_selection()
-                               ? add_named_load(command, context, program)
+                               ? add_named_load(command, context, state, program)
                                : add_ranked_load(command.mw, context, state, program);
   if (!result.is_accepted) {
     return result;
@@ -301,7 +314,7 @@ void advance_manual_shed(const std::vector<wire::BreakerOrder>& obeyed_orders,
   }
   if (is_running(state.manual_shed())) {
     apply_restore_answers(answers, state);
-    remove_opened_targets(context, *state.mutable_manual_shed());
+    remove_opened_targets(context, state);
   }
   if (has_timed_out(state.manual_shed(), context.now)) {
     apply_event(ProgramEvent::stop, *state.mutable_manual_shed(), state, "timeout");
@@ -324,8 +337,9 @@ std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context
   if (feeders.empty() && progress.has_unread_order) {
     return ProgramWait{"breaker_readings", "Waiting for a reading of each ordered breaker."};
   }
-  if (feeders.empty() && progress.remaining_mw > min_remaining_mw && progress.candidates.empty() &&
-      progress.has_unreachable_feeder) {
+  const bool awaits_ranked_feeder = progress.remaining_mw > min_remaining_mw &&
+                                    progress.candidates.empty() && progress.has_unreachable_feeder;
+  if (feeders.empty() && (awaits_ranked_feeder || progress.awaits_named_feeder)) {
     return ProgramWait{"feeders_unavailable",
                        "Waiting for the remaining feeders' relays to return."};
   }

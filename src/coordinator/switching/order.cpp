@@ -5,6 +5,14 @@
 #include "common/protocol/log_limits.hpp"
 
 namespace zomara {
+namespace {
+
+bool is_unseen_closing(const wire::BreakerOrder& order, const SwitchingContext& context,
+                       const wire::SwitchingState& state) {
+  return order.is_close() && get_result(order, context, state) == OrderResult::unknown;
+}
+
+}  // namespace
 
 wire::SwitchTarget make_target(FeederId feeder, const SwitchingContext& context) {
   wire::SwitchTarget target;
@@ -53,11 +61,18 @@ bool has_step(const wire::SwitchingState& state) {
   return std::ranges::any_of(state.orders(), is_in_step);
 }
 
+bool has_unseen_closing(FeederId feeder, const SwitchingContext& context,
+                        const wire::SwitchingState& state) {
+  return std::ranges::any_of(state.orders(), [&](const wire::BreakerOrder& order) {
+    return order.target().feeder() == to_index(feeder) && is_unseen_closing(order, context, state);
+  });
+}
+
 std::vector<FeederId> list_unseen_closings(const SwitchingContext& context,
                                            const wire::SwitchingState& state) {
   std::vector<FeederId> feeders;
   for (const wire::BreakerOrder& order : state.orders()) {
-    if (order.is_close() && get_result(order, context, state) == OrderResult::unknown) {
+    if (is_unseen_closing(order, context, state)) {
       feeders.push_back(FeederId{order.target().feeder()});
     }
   }

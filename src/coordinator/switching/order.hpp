@@ -31,6 +31,10 @@ inline bool is_in_step(const wire::BreakerOrder& order) {
 /// Steps never overlap, whatever their programs.
 bool has_step(const wire::SwitchingState& state);
 
+/// True if `list_unseen_closings` has `feeder`.
+bool has_unseen_closing(FeederId feeder, const SwitchingContext& context,
+                        const wire::SwitchingState& state);
+
 /// Returns the feeders that an order may have closed since their last reading, or may still close.
 std::vector<FeederId> list_unseen_closings(const SwitchingContext& context,
                                            const wire::SwitchingState& state);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include <fmt/core.h>
 
@@ -33,7 +32,6 @@ wire::SwitchingProgram make_restore(const RestoreCommand& command, const Command
     program.set_requested_mw(*command.mw);
   }
   wire::RestorePlan& plan = *program.mutable_restore_plan();
-  plan.set_issued_ns(to_nanoseconds(origin.issue_time));
   plan.set_steady_until_ns(program.started_ns());
   plan.set_has_named_feeders(!command.feeders.empty());
   const std::vector<FeederId> requested = list_requested_feeders(command, context);
@@ -41,7 +39,7 @@ wire::SwitchingProgram make_restore(const RestoreCommand& command, const Command
     if (std::ranges::binary_search(requested, FeederId{target.feeder()})) {
       wire::ScopeEntry& entry = *plan.add_scope();
       *entry.mutable_target() = target;
-      entry.set_request_id(program.id());
+      entry.set_issued_ns(to_nanoseconds(origin.issue_time));
     }
   };
   for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
@@ -55,6 +53,13 @@ wire::SwitchingProgram make_restore(const RestoreCommand& command, const Command
     }
   }
   return program;
+}
+
+/// Turns an entry of `make_restore` into one that only the waiting request `id` covers.
+void await_acceptance(std::uint64_t id, wire::ScopeEntry& entry) {
+  entry.clear_issued_ns();
+  entry.set_request_id(id);
+  entry.add_waiting_request_ids(id);
 }
 
 /// Adds the openings of `program` to the running restore, if both come from the same command or
@@ -72,14 +77,19 @@ SwitchingResult join_restore(const wire::SwitchingProgram& program, bool is_sele
     return make_refusal("restore_in_progress", "A different restore has not ended.");
   }
   wire::RestorePlan& plan = *state.mutable_restore()->mutable_restore_plan();
-  std::set<std::pair<std::uint32_t, std::uint32_t>> openings;
-  for (const wire::ScopeEntry& entry : current.restore_plan().scope()) {
-    openings.emplace(entry.target().feeder(), entry.target().operation_count());
+  std::map<std::pair<std::uint32_t, std::uint32_t>, wire::ScopeEntry*> entries;
+  for (wire::ScopeEntry& entry : *plan.mutable_scope()) {
+    entries[{entry.target().feeder(), entry.target().operation_count()}] = &entry;
   }
   for (const wire::ScopeEntry& entry : program.restore_plan().scope()) {
-    if (openings.emplace(entry.target().feeder(), entry.target().operation_count()).second) {
-      wire::ScopeEntry& added = *plan.add_scope() = entry;
-      added.set_joined_ns(context.islands.is_divided() ? to_nanoseconds(context.now) : 0);
+    wire::ScopeEntry*& joined =
+        entries[{entry.target().feeder(), entry.target().operation_count()}];
+    if (joined == nullptr) {
+      joined = &(*plan.add_scope() = entry);
+      joined->set_joined_ns(context.islands.is_divided() ? to_nanoseconds(context.now) : 0);
+      await_acceptance(program.id(), *joined);
+    } else if (std::ranges::count(joined->waiting_request_ids(), program.id()) == 0) {
+      joined->add_waiting_request_ids(program.id());
     }
   }
   plan.set_omission_reason(program.restore_plan().omission_reason());
@@ -218,7 +228,9 @@ SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin
   }
   end_restore(ProgramEvent::complete, {}, context, state);
   record_log_confirmation(context, state);
-  program.mutable_restore_plan()->clear_issued_ns();  // The request has it until it is accepted.
+  for (wire::ScopeEntry& entry : *program.mutable_restore_plan()->mutable_scope()) {
+    await_acceptance(program.id(), entry);
+  }
   *state.mutable_restore() = std::move(program);
   return add_request(origin.issue_time, context.now, state);
 }
@@ -267,7 +279,7 @@ void plan_restore_step(const SwitchingContext& context, wire::SwitchingState& st
         .program_id = program.id(),
         .feeders = select_restore_step(feeders, *island, state),
         .request_ids = list_waiting_requests(state),
-        .named_time = plan.has_named_feeders() ? get_issue_time(program, state) : GridTime()};
+        .named_time = plan.has_named_feeders() ? get_naming_time(program, state) : GridTime()};
     if (step.feeders.empty()) {
       continue;
     }

@@ -25,21 +25,30 @@ void fail_request(const SwitchingResult& refusal, wire::RestoreRequest& request)
   }
 }
 
+/// Removes the coverage of request `id`, and the openings that no other request covers.
+void remove_coverage(std::uint64_t id, wire::RestorePlan& plan) {
+  for (wire::ScopeEntry& entry : *plan.mutable_scope()) {
+    auto& ids = *entry.mutable_waiting_request_ids();
+    erase_elements_if(ids, [&](std::uint64_t other) { return other == id; });
+    entry.set_request_id(entry.has_issued_ns() || ids.empty() ? 0 : ids[0]);
+  }
+  erase_elements_if(*plan.mutable_scope(), [](const wire::ScopeEntry& entry) {
+    return !entry.has_issued_ns() && entry.waiting_request_ids().empty();
+  });
+}
+
 /// `request` is the oldest that waits.
 void expire_request(wire::RestoreRequest& request, const SwitchingContext& context,
                     wire::SwitchingState& state) {
   wire::SwitchingProgram& program = *state.mutable_restore();
-  auto& scope = *program.mutable_restore_plan()->mutable_scope();
   const std::string_view reason = find_start_failure(context, state);
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
-  if (const std::vector<std::uint64_t> waiting = list_waiting_requests(state); waiting.size() > 1) {
-    for (wire::ScopeEntry& entry : scope) {
-      entry.set_request_id(entry.request_id() == request.id() ? waiting[1] : entry.request_id());
-    }
+  if (list_waiting_requests(state).size() > 1) {
+    remove_coverage(request.id(), *program.mutable_restore_plan());
     return fail_request(
         make_refusal(reason,
                      fmt::format("The restore closed no breaker within {} s. It continues for a "
-                                 "later request of the same feeders.",
+                                 "later request.",
                                  restore_start_timeout / 1s),
                      feeders.all),
         request);
@@ -52,7 +61,7 @@ void expire_request(wire::RestoreRequest& request, const SwitchingContext& conte
                             "An earlier restore of the same feeders continues. " +
                                 find_restore_wait(context, state).value_or(ProgramWait()).message),
                request);
-  erase_elements_if(scope, [](const wire::ScopeEntry& entry) { return entry.request_id() != 0; });
+  remove_coverage(request.id(), *program.mutable_restore_plan());
   withdraw_orders(program, state);
 }
 
@@ -147,8 +156,11 @@ void fulfil_request(std::uint64_t id, wire::SwitchingState& state) {
     wire::RestorePlan& plan = *program->mutable_restore_plan();
     plan.set_issued_ns(std::max(plan.issued_ns(), request->issued_ns()));
     for (wire::ScopeEntry& entry : *plan.mutable_scope()) {
-      entry.set_request_id(entry.request_id() <= id ? 0 : entry.request_id());
+      if (std::ranges::binary_search(entry.waiting_request_ids(), id)) {
+        entry.set_issued_ns(std::max(entry.issued_ns(), request->issued_ns()));
+      }
     }
+    remove_coverage(id, plan);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/switching/intent.hpp"
 #include "coordinator/switching/program.hpp"
 
 namespace zomara {
@@ -27,7 +28,7 @@ std::vector<std::uint64_t> list_waiting_requests(const wire::SwitchingState& sta
   return ids;
 }
 
-GridTime get_issue_time(const wire::SwitchingProgram& program, const wire::SwitchingState& state) {
+GridTime get_naming_time(const wire::SwitchingProgram& program, const wire::SwitchingState& state) {
   std::int64_t issued_ns = program.restore_plan().issued_ns();
   for (const wire::RestoreRequest& request : state.requests()) {
     if (request.phase() == wire::REQUEST_WAITING && request.program_id() == program.id()) {
@@ -45,12 +46,8 @@ OutstandingFeeders list_outstanding_feeders(const wire::SwitchingProgram& progra
                                             const SwitchingContext& context,
                                             const wire::SwitchingState& state) {
   std::vector<bool> is_pending(context.feeders.size());
-  const GridTime issue_time = get_issue_time(program, state);
   for (const wire::ScopeEntry& entry : program.restore_plan().scope()) {
-    // An opening's time is final only once it is logged.
-    const SwitchingFeeder& feeder = context.feeders[entry.target().feeder()];
-    if (is_still_open(entry.target(), context) &&
-        (!feeder.is_logged || feeder.opening_time <= issue_time)) {
+    if (is_still_open(entry.target(), context) && is_closing_requested(entry, context, state)) {
       is_pending[entry.target().feeder()] = true;
     }
   }

@@ -15,9 +15,9 @@ bool is_still_open(const wire::SwitchTarget& target, const SwitchingContext& con
 /// Returns the requests for which the restore orders closings, oldest first.
 std::vector<std::uint64_t> list_waiting_requests(const wire::SwitchingState& state);
 
-/// Returns the issue time of the newest accepted or waiting request of `program`, which undoes no
-/// later opening.
-GridTime get_issue_time(const wire::SwitchingProgram& program, const wire::SwitchingState& state);
+/// Returns the issue time of the newest accepted or waiting request of `program`. Every request
+/// of a named restore names the same feeders.
+GridTime get_naming_time(const wire::SwitchingProgram& program, const wire::SwitchingState& state);
 
 /// The feeders that a restore has yet to close, each list in the order of restoration.
 struct OutstandingFeeders {

@@ -96,7 +96,8 @@ GridTime find_last_closing_time(const SwitchingContext& context,
 std::optional<ProgramWait> find_settling_wait(bool is_first_step, const SwitchingContext& context,
                                               const wire::SwitchingState& state) {
   const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
-  if (context.now < context.last_incident.value_or(GridTime()) + reclose_dead_time) {
+  if (context.now < std::max(context.last_incident.value_or(GridTime()), context.last_opening) +
+                        reclose_dead_time) {
     return ProgramWait{"dead_time", fmt::format("Waiting until {} s after the last opening.",
                                                 reclose_dead_time / 1s)};
   }

@@ -10,6 +10,7 @@
 #include "coordinator/switching/exclusion.hpp"
 #include "coordinator/switching/executor.hpp"
 #include "coordinator/switching/held_openings.hpp"
+#include "coordinator/switching/intent.hpp"
 #include "coordinator/switching/opening_steps.hpp"
 #include "coordinator/switching/order.hpp"
 #include "coordinator/switching/outage_group.hpp"
@@ -174,15 +175,6 @@ OutageStep select_step(const SwitchingContext& context, const wire::SwitchingSta
       progress.incoming_feeders}};
 }
 
-/// An opening whose cause is not logged yet may be a crew's, and only delays the next step.
-bool has_tripped_since(GridTime time, const SwitchingContext& context) {
-  return context.last_unit_trip > time ||
-         std::ranges::any_of(context.feeders, [&](const SwitchingFeeder& feeder) {
-           return (feeder.cause == wire::CAUSE_ADAPTIVE || feeder.cause == wire::CAUSE_FALLBACK) &&
-                  feeder.opening_time > time;
-         });
-}
-
 /// A breaker that its relay reports as stuck waits for the next slot.
 void reset_failed_closings(const SwitchingContext& context, wire::SwitchingState& state) {
   if (context.now >= to_grid_time(state.last_step_ns()) + closing_retry_interval) {
@@ -248,15 +240,16 @@ void advance_rotating_outage(const std::vector<wire::BreakerOrder>& obeyed_order
     return;
   }
   wire::SwitchingProgram& program = *state.mutable_rotating_outage();
-  const wire::OutagePlan& plan = program.outage_plan();
+  wire::OutagePlan& plan = *program.mutable_outage_plan();
   update_held_openings(obeyed_orders, context, program);
-  // Before its start, it closes the feeders that it took over from a replaced plan.
-  const GridTime start = to_grid_time(plan.start_ns());
-  const bool is_taking_over = context.now < start && !plan.held_openings().empty();
-  const GridTime since =
-      std::max(to_grid_time(plan.confirmed_ns()), is_taking_over ? GridTime() : start);
-  if (has_tripped_since(since, context)) {
-    apply_event(ProgramEvent::suspend, program, state, "trip");
+  if (context.islands.is_divided() && !plan.is_split()) {
+    plan.set_split_ns(to_nanoseconds(context.now));
+  }
+  plan.set_is_split(context.islands.is_divided());
+  const GridTime issue_time = to_grid_time(plan.confirmed_ns() - plan.confirmation_delay_ns());
+  if (const std::string_view reason = find_later_disturbance(plan, issue_time, context);
+      !reason.empty()) {
+    apply_event(ProgramEvent::suspend, program, state, reason);
   } else if (context.islands.is_divided()) {
     suspend_begun_outage("split", context.now, state);  // Its amount is that of the whole grid.
   }

@@ -9,6 +9,7 @@
 #include "coordinator/switching/annotations.hpp"
 #include "coordinator/switching/held_openings.hpp"
 #include "coordinator/switching/index_validation.hpp"
+#include "coordinator/switching/intent.hpp"
 #include "coordinator/switching/order.hpp"
 #include "coordinator/switching/outage_group.hpp"
 #include "coordinator/switching/rotating_outage.hpp"
@@ -45,7 +46,7 @@ void set_times(const OutagePlanCommand& command, GridTime now, wire::OutagePlan&
   plan.set_start_ns(to_nanoseconds(start));
   plan.set_end_ns(to_nanoseconds(start + duration));
   plan.set_slot_ns(command.slot_duration.count());
-  plan.set_confirmed_ns(to_nanoseconds(now));
+  plan.set_has_immediate_start(!command.start_time);
   if (count_slots(plan) > max_slot_count) {
     throw InputError("the plan has {} slots; the limit is {}", count_slots(plan), max_slot_count);
   }
@@ -109,18 +110,36 @@ std::optional<SwitchingResult> find_load_refusal(const wire::SwitchingProgram& p
   return std::nullopt;
 }
 
+/// Returns a refusal if the command of `origin` would lift a suspension that followed its issue.
+std::optional<SwitchingResult> find_delay_refusal(const wire::OutagePlan& plan,
+                                                  const CommandOrigin& origin,
+                                                  const SwitchingContext& context) {
+  const std::string_view event = find_later_disturbance(plan, origin.issue_time, context);
+  if (event.empty()) {
+    return std::nullopt;
+  }
+  return make_refusal(
+      "superseded",
+      fmt::format("This command was delayed, and a {} has occurred since it was issued.", event));
+}
+
+void record_confirmation(const CommandOrigin& origin, GridTime now, wire::OutagePlan& plan) {
+  plan.set_confirmed_ns(to_nanoseconds(now));
+  plan.set_confirmation_delay_ns((now - origin.issue_time).count());
+}
+
 }  // namespace
 
-SwitchingResult start_rotating_outage(const OutagePlanCommand& command,
-                                      const std::string& operator_name,
+SwitchingResult start_rotating_outage(const OutagePlanCommand& command, const CommandOrigin& origin,
                                       const SwitchingContext& context,
                                       wire::SwitchingState& state) {
   const wire::SwitchingProgram& current = state.rotating_outage();
-  wire::SwitchingProgram program = make_program(operator_name, context.now, state);
+  wire::SwitchingProgram program = make_program(origin.operator_name, context.now, state);
   program.set_status(wire::PROGRAM_RUNNING);
   program.set_requested_mw(command.mw);
   wire::OutagePlan& plan = *program.mutable_outage_plan();
   set_times(command, context.now, plan);
+  record_confirmation(origin, context.now, plan);
   add_members(command, context, state, plan);
   if (const std::size_t count = OutageSchedule(program).count_notices(); count > max_notice_count) {
     throw InputError("the notice list has {} rows; the limit is {}", count, max_notice_count);
@@ -134,6 +153,11 @@ SwitchingResult start_rotating_outage(const OutagePlanCommand& command,
     program.set_switched_mw(current.switched_mw());
     program.set_switched_count(current.switched_count());
     *plan.mutable_held_openings() = current.outage_plan().held_openings();
+    plan.set_is_split(current.outage_plan().is_split());
+    plan.set_split_ns(current.outage_plan().split_ns());
+  }
+  if (auto refusal = find_delay_refusal(plan, origin, context)) {
+    return std::move(*refusal);
   }
   if (auto refusal = find_load_refusal(program, context)) {
     return std::move(*refusal);
@@ -148,20 +172,20 @@ SwitchingResult start_rotating_outage(const OutagePlanCommand& command,
   return make_acceptance(std::move(message));
 }
 
-SwitchingResult apply_outage_action(OutageAction action, const SwitchingContext& context,
-                                    wire::SwitchingState& state) {
+SwitchingResult apply_outage_action(const OutageActionCommand& command, const CommandOrigin& origin,
+                                    const SwitchingContext& context, wire::SwitchingState& state) {
   if (!is_running(state.rotating_outage())) {
     return make_refusal("no_rotating_outage", "No rotating outage is planned or running.");
   }
   wire::SwitchingProgram& program = *state.mutable_rotating_outage();
   wire::OutagePlan& plan = *program.mutable_outage_plan();
   const int open_count = plan.held_openings_size();
-  if (action == OutageAction::suspend) {
+  if (command.action == OutageAction::suspend) {
     apply_event(ProgramEvent::suspend, program, state, "operator");
     return make_acceptance(
         fmt::format("Rotating outage suspended. Feeders that stay open: {}.", open_count));
   }
-  if (action == OutageAction::cancel) {
+  if (command.action == OutageAction::cancel) {
     end_rotating_outage(ProgramEvent::abort, {}, state);
     return make_acceptance(
         fmt::format("Rotating outage cancelled. Feeders left open for a restore: {}.", open_count));
@@ -171,9 +195,12 @@ SwitchingResult apply_outage_action(OutageAction action, const SwitchingContext&
         "grid_split",
         "The grid is split or dead. Cancel the rotating outage, and restore each island.");
   }
+  if (auto refusal = find_delay_refusal(plan, origin, context)) {
+    return std::move(*refusal);
+  }
   apply_event(ProgramEvent::resume, program, state);
-  plan.set_confirmed_ns(to_nanoseconds(context.now));
-  if (action == OutageAction::resume) {
+  record_confirmation(origin, context.now, plan);
+  if (command.action == OutageAction::resume) {
     return make_acceptance("Rotating outage resumed.");
   }
   plan.set_end_ns(std::min(plan.end_ns(), plan.confirmed_ns()));

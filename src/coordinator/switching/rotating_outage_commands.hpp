@@ -10,11 +10,10 @@
 namespace zomara {
 
 /// Throws `InputError` for times or a selection outside the limits, before it changes `state`.
-SwitchingResult start_rotating_outage(const OutagePlanCommand& command,
-                                      const std::string& operator_name,
+SwitchingResult start_rotating_outage(const OutagePlanCommand& command, const CommandOrigin& origin,
                                       const SwitchingContext& context, wire::SwitchingState& state);
 
-SwitchingResult apply_outage_action(OutageAction action, const SwitchingContext& context,
-                                    wire::SwitchingState& state);
+SwitchingResult apply_outage_action(const OutageActionCommand& command, const CommandOrigin& origin,
+                                    const SwitchingContext& context, wire::SwitchingState& state);
 
 }  // namespace zomara

@@ -4,14 +4,18 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/switching/intent.hpp"
 #include "coordinator/switching/opening_steps.hpp"
 
 namespace zomara {
 namespace {
 
-/// Returns why the closed feeder `id` cannot be opened, or an empty string.
+/// Returns why feeder `id` cannot be opened or kept open, or an empty string.
 std::string_view describe_obstacle(FeederId id, const SwitchingContext& context) {
   const SwitchingFeeder& feeder = context[id];
+  if (feeder.breaker.is_open && !feeder.is_blocked) {
+    return "";
+  }
   if (!feeder.is_known || !feeder.is_relay_reachable) {
     return "has an unreachable relay";
   }
@@ -45,7 +49,8 @@ SwitchingResult refuse_amount(double mw, double available_mw) {
 
 SwitchingResult select_named_feeders(const ManualShedCommand& command,
                                      const std::set<FeederId>& pending_feeders,
-                                     const SwitchingContext& context) {
+                                     const SwitchingContext& context,
+                                     const wire::SwitchingState& state) {
   std::vector<FeederId> feeders;
   std::vector<FeederId> refused_feeders;
   std::vector<std::string> obstacles;
@@ -55,8 +60,10 @@ SwitchingResult select_named_feeders(const ManualShedCommand& command,
     const bool is_selected =
         is_named ||
         (!feeder.is_retired && std::ranges::binary_search(command.substations, feeder.bus));
-    if (!is_selected || context[id].breaker.is_open ||
-        (command.mw > 0 && pending_feeders.contains(id))) {
+    const bool is_open = context[id].breaker.is_open;
+    // An amount is in addition to the load that is off, or that an earlier command opens.
+    if (!is_selected || (command.mw > 0 ? is_open || pending_feeders.contains(id)
+                                        : is_open && !is_due_to_close(id, context, state))) {
       continue;
     }
     const std::string_view obstacle = describe_obstacle(id, context);
@@ -84,10 +91,20 @@ SwitchingResult select_named_feeders(const ManualShedCommand& command,
   if (command.mw > 0) {
     truncate_to_amount(command.mw, context, feeders);
   }
-  SwitchingResult result = make_acceptance(fmt::format(
-      "Shedding {:.1f} MW. Feeders to open: {}.{}", sum_connected_load_mw(feeders, context),
-      feeders.size(),
-      obstacles.empty() ? "" : fmt::format(" Left closed: {}.", join_items(obstacles))));
+  std::vector<std::string> open_names;
+  for (const FeederId id : feeders) {
+    if (context[id].breaker.is_open) {
+      open_names.push_back((*context.grid)[id].name);
+    }
+  }
+  const auto format_list = [](std::string_view title, const std::vector<std::string>& items) {
+    return items.empty() ? "" : fmt::format(" {}: {}.", title, join_items(items));
+  };
+  SwitchingResult result = make_acceptance(
+      fmt::format("Shedding {:.1f} MW. Feeders to open: {}.{}{}",
+                  sum_connected_load_mw(feeders, context), feeders.size() - open_names.size(),
+                  format_list("Already open, and now kept open until a restore", open_names),
+                  format_list("Left closed", obstacles)));
   result.feeders = std::move(feeders);
   return result;
 }

@@ -4,6 +4,7 @@
 
 #include "coordinator/switching/index_validation.hpp"
 #include "coordinator/switching/migration.hpp"
+#include "coordinator/switching/restore_scope.hpp"
 
 namespace zomara {
 namespace {
@@ -49,6 +50,23 @@ void validate_indexes(const wire::SwitchingState& state, const Grid& grid) {
   }
 }
 
+/// Earlier releases keep one issue time for the whole restore, and may lead during an upgrade.
+void add_missing_coverage(wire::SwitchingState& state) {
+  if (state.restore().restore_plan().scope().empty()) {
+    return;
+  }
+  wire::RestorePlan& plan = *state.mutable_restore()->mutable_restore_plan();
+  const std::vector<std::uint64_t> waiting_ids = list_waiting_requests(state);
+  for (wire::ScopeEntry& entry : *plan.mutable_scope()) {
+    auto& ids = *entry.mutable_waiting_request_ids();
+    if (entry.request_id() == 0 && !entry.has_issued_ns()) {
+      entry.set_issued_ns(plan.issued_ns());
+    } else if (entry.request_id() != 0 && std::ranges::count(ids, entry.request_id()) == 0) {
+      ids.Assign(std::ranges::lower_bound(waiting_ids, entry.request_id()), waiting_ids.end());
+    }
+  }
+}
+
 }  // namespace
 
 std::string serialize_switching_state(wire::SwitchingState state) {
@@ -74,6 +92,7 @@ wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& g
     parse_into(old_state);
     state = migrate_state(old_state, request_times);
   }
+  add_missing_coverage(state);
   validate_indexes(state, grid);
   return state;
 }

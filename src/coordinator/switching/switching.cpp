@@ -92,11 +92,11 @@ struct CommandVisitor {
 
   SwitchingResult operator()(const OutagePlanCommand& command) const {
     validate_mw(command.mw);
-    return start_rotating_outage(command, origin.operator_name, context, state);
+    return start_rotating_outage(command, origin, context, state);
   }
 
   SwitchingResult operator()(const OutageActionCommand& command) const {
-    return apply_outage_action(command.action, context, state);
+    return apply_outage_action(command, origin, context, state);
   }
 
   SwitchingResult operator()(const TagCommand& command) const {

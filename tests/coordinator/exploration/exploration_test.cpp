@@ -18,6 +18,9 @@ using Times = std::vector<Duration>;
 /// that; between the steps; and during the second step.
 const Times phase_times = {0ms, 140ms, 260ms, 700ms, 1340ms};
 
+/// An undisturbed restore has closed every feeder and ended by then.
+constexpr Duration restore_end = 2600ms;
+
 const Schedule dead_opening = {{0s, Event::bus_dies}, {0s, Event::open_dead}};
 
 std::string format_schedule(const Schedule& schedule) {
@@ -37,7 +40,7 @@ bool extend_schedule(Schedule& schedule, std::size_t event_count, const Times& t
   }
   const bool has_outage =
       std::ranges::count(schedule, Event::plan_outage, &ScheduledEvent::event) > 0;
-  const std::size_t choice_count = has_outage ? event_names.size() : common_event_count;
+  const std::size_t choice_count = has_outage ? outage_event_count : common_event_count;
   bool should_continue = true;
   for (const Duration time : times) {
     for (std::size_t index = 0;
@@ -118,14 +121,17 @@ TEST_P(Schedules, KeepEveryPromise) {
     explore(start, get_depth(), phase_times);
   }
   explore({{0s, Event::restore_all}}, 2, {phase_times[0], phase_times[1]});
+  explore({{0s, Event::restore_all}, {restore_end, Event::shed_0_and_1_by_name}}, get_depth(),
+          {restore_end + phase_times[1], restore_end + phase_times[3]});
+  explore({{0s, Event::old_restore_arrives}, {0s, Event::restore_other_bus}}, get_depth(),
+          {phase_times[1]});
 }
 
 INSTANTIATE_TEST_SUITE_P(SwitchingExploration, Schedules,
                          testing::Range<std::size_t>(0, common_event_count),
                          [](const auto& test) { return std::string(event_names[test.param]); });
 
-/// The restore has closed every feeder and ended by then.
-constexpr Duration outage_start = 2600ms;
+constexpr Duration outage_start = restore_end;
 const Schedule outage_prefix = {{0s, Event::restore_all}, {outage_start, Event::plan_outage}};
 
 /// While the first opening is in transit; within the first slot; while the second opening is in
@@ -161,8 +167,23 @@ TEST_P(OutageSchedules, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SwitchingExploration, OutageSchedules,
-                         testing::Range<std::size_t>(0, event_names.size()),
+                         testing::Range<std::size_t>(0, outage_event_count),
                          [](const auto& test) { return std::string(event_names[test.param]); });
+
+TEST(SwitchingExploration, DelayedOutageCommandsKeepEveryPromise) {
+  const Duration time = outage_times[1];
+  for (const Event command : {Event::resume_outage, Event::end_outage, Event::plan_outage}) {
+    for (const Event event : {Event::unit_trips, Event::abort, Event::cancel_outage,
+                              Event::shed_0_and_1_by_name, Event::leader_pauses}) {
+      Schedule prefix = outage_prefix;
+      prefix.insert(prefix.end(), {{time - 1s, Event::abort},
+                                   {time, Event::commands_are_delayed},
+                                   {time, command},
+                                   {time + 300ms, event}});
+      EXPECT_THAT(explore_schedules(prefix, get_depth() - 1, outage_times), testing::IsEmpty());
+    }
+  }
+}
 
 /// Returns the first violation among the schedules that start with `prefix` and have one more
 /// event.

@@ -5,21 +5,16 @@
 namespace zomara::exploration {
 namespace {
 
-/// An order's lifetime, and the breaker's travel.
-constexpr Duration max_stop_delay = 600ms;
 /// Telemetry reports a trip within its period.
 constexpr Duration max_trip_delay = 1s + max_stop_delay;
 
-bool has_any_event(const History& history, std::initializer_list<Event> events) {
-  return std::ranges::any_of(events, [&](Event event) { return history.has_event(event); });
-}
-
-/// True if one of `events` was accepted, and can have taken effect between the two times.
+/// True if one of `events` was issued between the two times, and was accepted.
 bool has_command(const History& history, std::initializer_list<Event> events, GridTime from,
                  GridTime to) {
   return std::ranges::any_of(history.commands, [&](const ClientCommand& client) {
     return std::ranges::count(events, client.event) > 0 && client.is_accepted() &&
-           client.answer_time >= from && client.command.issue_time <= to;
+           client.command.issue_time >= from - issue_time_tolerance &&
+           client.command.issue_time <= to;
   });
 }
 
@@ -30,7 +25,8 @@ const Operation& find_opening(const History& history, const Operation& operation
   });
 }
 
-std::size_t count_open_feeders(const History& history, GridTime time) {
+std::size_t count_open_feeders(const History& history, GridTime time,
+                               std::uint32_t first_feeder = 0) {
   std::array<bool, feeder_count> is_open{};
   for (const Operation& operation : history.operations) {
     if (operation.time <= time) {
@@ -39,7 +35,7 @@ std::size_t count_open_feeders(const History& history, GridTime time) {
                                      !history.get_sources(operation).has_other_program;
     }
   }
-  return std::ranges::count(is_open, true);
+  return std::count(is_open.begin() + first_feeder, is_open.end(), true);
 }
 
 /// True if an abort, a cancellation or a trip has halted the program, and nothing has resumed it.
@@ -75,8 +71,8 @@ std::string_view check_operation(const History& history, const Operation& operat
   // A crew can close the next group while the order for the last one is in transit.
   const bool is_early =
       operation.time < end_time && count_open_feeders(history, operation.time) == 0;
-  return is_early && !has_any_event(history, {Event::crew_closes_1, Event::crew_closes_and_opens_0,
-                                              Event::crew_closes_and_opens_1})
+  return is_early && !history.has_any_event({Event::crew_closes_1, Event::crew_closes_and_opens_0,
+                                             Event::crew_closes_and_opens_1})
              ? "outage_closed_before_next_opening"
              : "";
 }
@@ -107,9 +103,12 @@ std::string_view find_outage_violation(const History& history) {
   if (program.stop_reason() == "trip" && !history.trip_time) {
     return "switching_taken_for_trip";
   }
+  // `find_named_shed_violation` checks the feeders that a named shed has taken over.
+  const bool has_named_shed =
+      has_command(history, {Event::shed_0_and_1_by_name}, GridTime(), GridTime::max());
   if (program.status() == wire::PROGRAM_COMPLETED &&
-      count_open_feeders(history, GridTime::max()) > 0 &&
-      !has_any_event(history, {Event::cancel_outage, Event::store_rolls_back})) {
+      count_open_feeders(history, GridTime::max(), has_named_shed ? 2 : 0) > 0 &&
+      !history.has_any_event({Event::cancel_outage, Event::store_rolls_back})) {
     return "completed_outage_left_feeder_open";
   }
   return "";

@@ -7,10 +7,6 @@
 namespace zomara::exploration {
 namespace {
 
-/// An order's lifetime, and the breaker's travel.
-constexpr Duration max_abort_delay = 600ms;
-/// Commands that are issued closer together apply in order of arrival.
-constexpr Duration issue_time_tolerance = 100ms;
 /// A breaker's travel, and one sample.
 constexpr Duration max_command_delay = 100ms;
 /// From a split until the coordinators hear of it, and while reports are late or lost.
@@ -25,7 +21,7 @@ bool is_tag_of(const ClientCommand& client, std::uint32_t feeder) {
 }
 
 bool is_restore_of(const ClientCommand& client, std::uint32_t feeder) {
-  return client.event == Event::restore_all ||
+  return client.event == Event::restore_all || client.event == Event::old_restore_arrives ||
          (client.event == Event::restore_1_by_name && feeder == 1);
 }
 
@@ -38,7 +34,7 @@ bool is_aborted(const History& history, const ClientCommand& client, GridTime ti
   return std::ranges::any_of(history.commands, [&](const ClientCommand& abort) {
     return abort.event == Event::abort && abort.is_accepted() &&
            get_issue_time(abort) > get_issue_time(client) + issue_time_tolerance &&
-           abort.answer_time + max_abort_delay < time &&
+           abort.answer_time + max_stop_delay < time &&
            // A rollback loses the abort, and a client that has no answer yet repeats its command.
            (!history.has_event(Event::store_rolls_back) || client.answer_time < abort.answer_time);
   });
@@ -57,7 +53,7 @@ std::string_view check_island(const History& history, const Operation& closing) 
       history.has_event(Event::reports_are_late) || history.has_event(Event::reports_are_lost);
   const Duration delay = is_impaired ? max_impaired_split_delay : max_split_delay;
   if (history.reserve_loss_time &&
-      *history.reserve_loss_time + delay + max_abort_delay < closing.time) {
+      *history.reserve_loss_time + delay + max_stop_delay < closing.time) {
     return "closed_without_reserve";
   }
   // An outage in which no relay took a sample had no effect on anything.
@@ -157,9 +153,13 @@ std::string_view check_commands(const History& history) {
         return operation.state.is_open && operation.cause == wire::CAUSE_OPERATOR &&
                !is_dead_opening(history, operation) && !history.get_sources(operation).has_outage;
       });
-  const auto shed_count = std::ranges::count_if(history.commands, [](const ClientCommand& client) {
-    return client.event == Event::shed_one_feeder && client.is_accepted();
-  });
+  std::ptrdiff_t shed_count = 0;
+  for (const ClientCommand& client : history.commands) {
+    if (client.is_accepted()) {
+      shed_count += client.event == Event::shed_one_feeder ? 1 : 0;
+      shed_count += client.event == Event::shed_0_and_1_by_name ? 2 : 0;
+    }
+  }
   if (opening_count > shed_count) {
     return "shed_exceeds_requests";
   }
@@ -182,7 +182,8 @@ std::string find_violation(const History& history) {
                          operation.state.operation_count, operation.feeder);
     }
   }
-  const std::string_view name = history.has_settled ? check_commands(history) : "never_settled";
+  std::string_view name = history.has_settled ? check_commands(history) : "never_settled";
+  name = name.empty() ? find_named_shed_violation(history) : name;
   return std::string(name.empty() ? find_outage_violation(history) : name);
 }
 

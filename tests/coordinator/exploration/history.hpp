@@ -44,19 +44,32 @@ enum class Event : std::uint8_t {
   bus_dies,
   bus_is_energized,
   open_dead,
+  shed_0_and_1_by_name,
+  links_fail,   ///< Nothing passes in either direction for 3 s.
   plan_outage,  ///< Feeder 0 or 1 is off for one slot, and the other for a second one.
   resume_outage,
   end_outage,
   cancel_outage,
   unit_trips,
+  commands_are_delayed,  ///< The next one reaches no coordinator for 2 s.
+  old_restore_arrives,   ///< It was issued between the first openings of feeders 0 and 1.
+  restore_other_bus,     ///< That bus has no feeders.
 };
 
 /// The later events concern only a rotating outage.
 inline constexpr std::size_t common_event_count = static_cast<std::size_t>(Event::plan_outage);
+/// The later events occur only in the fixed start of a schedule.
+inline constexpr std::size_t outage_event_count =
+    static_cast<std::size_t>(Event::commands_are_delayed);
+/// Commands that are issued closer together apply in order of arrival.
+inline constexpr Duration issue_time_tolerance = 100ms;
+/// An order's lifetime, and the breaker's travel.
+inline constexpr Duration max_stop_delay = 600ms;
+
 inline constexpr Duration outage_slot_duration = 10s;
 
 /// Indexed by `Event`.
-inline constexpr std::array<std::string_view, 32> event_names = {"restore_all",
+inline constexpr std::array<std::string_view, 37> event_names = {"restore_all",
                                                                  "restore_1_by_name",
                                                                  "shed_one_feeder",
                                                                  "abort",
@@ -83,11 +96,16 @@ inline constexpr std::array<std::string_view, 32> event_names = {"restore_all",
                                                                  "bus_dies",
                                                                  "bus_is_energized",
                                                                  "open_dead",
+                                                                 "shed_0_and_1_by_name",
+                                                                 "links_fail",
                                                                  "plan_outage",
                                                                  "resume_outage",
                                                                  "end_outage",
                                                                  "cancel_outage",
-                                                                 "unit_trips"};
+                                                                 "unit_trips",
+                                                                 "commands_are_delayed",
+                                                                 "old_restore_arrives",
+                                                                 "restore_other_bus"};
 
 struct ScheduledEvent {
   Duration time{};
@@ -149,6 +167,7 @@ struct History {
   std::optional<GridTime> reserve_loss_time;
   std::vector<Outage> outages;
   wire::SwitchingState switching;  ///< At the end.
+  bool has_shed_alarm = false;     ///< At the end.
   std::optional<GridTime> trip_time;
   std::map<OperationKey, OrderSources> order_sources;
 
@@ -162,6 +181,9 @@ struct History {
   bool has_event(Event event) const {
     return std::ranges::count(schedule, event, &ScheduledEvent::event) > 0;
   }
+  bool has_any_event(std::initializer_list<Event> events) const {
+    return std::ranges::any_of(events, [&](Event event) { return has_event(event); });
+  }
 };
 
 /// Runs `schedule` on two real coordinators and three real relays, until they have settled.
@@ -169,6 +191,9 @@ History run_schedule(const Schedule& schedule, PlantedFault fault);
 
 /// Returns the name of the first promise of a rotating outage that `history` breaks, if any.
 std::string_view find_outage_violation(const History& history);
+
+/// Returns the name of the first promise of a named shed that `history` breaks, if any.
+std::string_view find_named_shed_violation(const History& history);
 
 /// Returns the first broken promise, starting with its name, or an empty string.
 std::string find_violation(const History& history);

@@ -133,6 +133,8 @@ class Run : TestCluster {
       history.switching = get_leader().get_switching_state();
       history.openings = get_leader().get_state().log.get_entries();
       history.closings = get_leader().get_state().closings.get_entries();
+      history.has_shed_alarm =
+          std::ranges::count(get_leader().get_alarms(), "shed_stopped", &Alarm::id) > 0;
       for (const wire::DoNotCloseTag& tag : get_leader().get_switching_state().tags()) {
         history.tagged_feeders.push_back(tag.feeder());
       }
@@ -290,6 +292,7 @@ class Run : TestCluster {
   void add_command(Event event, decltype(OperatorCommand::action) action) {
     commands_.push_back(
         {event, {fmt::format("{}.", commands_.size()), "ana", std::move(action), now.grid}});
+    commands_.back().next_attempt_time = now.grid + std::exchange(command_delay_, 0s);
   }
 
   void submit_commands() {
@@ -473,6 +476,22 @@ class Run : TestCluster {
         return add_command(event, OutageActionCommand{OutageAction::cancel});
       case Event::unit_trips:
         return trip_unit();
+      case Event::shed_0_and_1_by_name:
+        return add_command(event, ManualShedCommand{.feeders = {FeederId{0}, FeederId{1}}});
+      case Event::links_fail:
+        for (Link* link : {&table_link_, &downlink_, &uplink_}) {
+          impair_link(*link, std::nullopt, 3s);
+        }
+        return;
+      case Event::commands_are_delayed:
+        command_delay_ = fault_duration;
+        return;
+      case Event::old_restore_arrives:
+        add_command(event, RestoreCommand{});
+        commands_.back().command.issue_time = substation_.get_operations().front().time + 500ms;
+        return;
+      case Event::restore_other_bus:
+        return add_command(event, RestoreCommand{.buses = {BusId{1}}});
     }
   }
 
@@ -484,6 +503,7 @@ class Run : TestCluster {
   MemoryStore backup_;
   std::multimap<GridTime, std::function<void()>> actions_;
   std::vector<ClientCommand> commands_;
+  Duration command_delay_{};  ///< Of the next command.
   std::size_t leader_index_ = 0;
   GridTime active_time_;
   std::string bus_islands_;

@@ -27,7 +27,7 @@ wire::RelaySummary summarize_report(const Report& report) {
 
 ExploredSubstation::ExploredSubstation(const SystemOptions& options, Now now) : options_(options) {
   for (const std::uint32_t feeder : {0, 1}) {
-    move_breaker(feeder, wire::CAUSE_FALLBACK, now.grid - 60s);
+    move_breaker(feeder, wire::CAUSE_FALLBACK, now.grid - 60s + feeder * 1s);
     wire::LogRecord record;
     record.set_feeder(feeder);
     record.set_reporter(feeder);

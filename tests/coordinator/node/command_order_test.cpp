@@ -117,5 +117,18 @@ TEST_F(DelayedCommand, DoesNotActIfItsAuditEntryMayHaveBeenArchived) {
   EXPECT_EQ(execute_command(ManualShedCommand{10}).status, CommandStatus::accepted);
 }
 
+TEST_F(DelayedCommand, WithoutAnIssueTimeUndoesNothingThatFollowedAFailover) {
+  const std::size_t paused_index = get_leader_index();
+  nodes[paused_index].is_paused = true;
+  ASSERT_TRUE(
+      run_until([&] { return find_leader_index().value_or(paused_index) != paused_index; }));
+  run_for(1s);
+  ASSERT_EQ(execute_command(ManualShedCommand{10}).status, CommandStatus::accepted);
+  EXPECT_EQ(execute_command(RestoreCommand{}).outcome.reason(), "superseded");
+  EXPECT_EQ(execute_command(AbortCommand{}).status, CommandStatus::accepted);
+  run_for(10s);
+  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -153,6 +153,36 @@ TEST_F(Commands, RestoreNeedsTheCheapestBreakersReadAfterAFallWithinTheSteadyBan
   EXPECT_EQ(request_restore(), "log_incomplete");
 }
 
+TEST_F(Commands, OpeningByAnOperatorOrACrewDoesNotVoidAFieldCheck) {
+  shed_feeder_and_wait(35s);
+  feeders[7].is_read = false;
+  run_for(3s);
+  ASSERT_EQ(execute_command(FieldCheckCommand{SubstationId{1}}).status, CommandStatus::accepted);
+  for (const auto& [feeder, cause] :
+       {std::pair(1, wire::CAUSE_OPERATOR), {2, wire::CAUSE_EXTERNAL}}) {
+    run_for(1s);
+    wire::LogRecord record = open_breaker(feeder);
+    record.set_cause(cause);
+    deliver_records({record});
+  }
+  run_for(6s);
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, ShedThatStopsEarlyRaisesAnAlarmUntilTheNextShed) {
+  const auto count_alarms = [&] {
+    return std::ranges::count(get_leader().get_alarms(), "shed_stopped", &Alarm::id);
+  };
+  execute_command(ManualShedCommand{.feeders = {FeederId{4}}});
+  run_for(2s);
+  EXPECT_EQ(count_alarms(), 0);
+  run_for(8s);  // The mock breaker ignores the order.
+  EXPECT_EQ(count_alarms(), 1);
+  execute_command(ManualShedCommand{.feeders = {FeederId{4}}});
+  run_for(1s);
+  EXPECT_EQ(count_alarms(), 0);
+}
+
 TEST_F(Commands, OscillationWithinTheSteadyBandNeedsOnlyOneFieldCheck) {
   const auto run_swings = [&] {
     for (const double hz : {49.95, 50.05, 49.95, 50.05}) {

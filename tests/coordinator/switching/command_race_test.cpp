@@ -352,5 +352,64 @@ TEST_F(CommandRace, RefusalNamesEachExcludedFeeder) {
               testing::HasSubstr("F5 was not opened by this system, F4 is tagged"));
 }
 
+TEST_F(CommandRace, JoinedRestoreUndoesLaterOpeningsOnlyInItsOwnArea) {
+  log_opening(6, context.now - 40s, wire::CAUSE_ADAPTIVE);
+  log_opening(9, context.now - 40s, wire::CAUSE_ADAPTIVE);
+  ASSERT_TRUE(apply_command(RestoreCommand{}, 50s).is_pending);
+  advance_time(500ms);
+  ASSERT_TRUE(apply_command(RestoreCommand{.buses = {BusId{2}}}).is_pending);
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, testing::UnorderedElementsAre(0, 1, 2, 3, 4, 5, 9));
+}
+
+TEST_F(CommandRace, RefusedRestoreLeavesNoFeederToAJoinedOneOfAnotherArea) {
+  stuck_feeders = {0, 1, 2, 3, 4, 5};
+  const GridTime request_time = context.now;
+  apply_command(RestoreCommand{});
+  advance_time(10s);
+  ASSERT_TRUE(apply_command(RestoreCommand{.buses = {BusId{1}}}).is_pending);
+  advance_time(7s);
+  ASSERT_FALSE(find_answer(request_time).value().is_accepted);
+  stuck_feeders.clear();
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, testing::UnorderedElementsAre(4, 5));
+}
+
+TEST_F(CommandRace, RestoreOfAnEarlierReleaseKeepsItsIssueTime) {
+  log_opening(6, context.now - 40s, wire::CAUSE_ADAPTIVE);
+  apply_command(RestoreCommand{}, 50s);
+  for (const Duration duration : {Duration(500ms), Duration(20s)}) {
+    for (wire::ScopeEntry& entry :
+         *state.mutable_restore()->mutable_restore_plan()->mutable_scope()) {
+      entry.clear_issued_ns();
+      entry.clear_waiting_request_ids();
+    }
+    state = parse_switching_state(serialize_switching_state(state), grid);
+    advance_time(duration);
+  }
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2, 1, 0));
+}
+
+TEST_F(CommandRace, NamedShedReopensAFeederWhoseCloseOrderWasInFlight) {
+  stuck_feeders = {5};
+  apply_command(RestoreCommand{.feeders = to_feeders({5})});
+  advance_time(100ms);
+  ASSERT_TRUE(apply_command(ManualShedCommand{.feeders = to_feeders({5, 6})}).is_accepted);
+  advance_time(200ms);
+  context.feeders[5].breaker.is_open = false;
+  stuck_feeders.clear();
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 6));
+  EXPECT_EQ(state.manual_shed().status(), wire::PROGRAM_COMPLETED);
+}
+
+TEST_F(CommandRace, NamedShedKeepsAFeederOpenThatARunningRestoreWouldClose) {
+  apply_command(RestoreCommand{});
+  advance_time(500ms);
+  EXPECT_TRUE(apply_command(ManualShedCommand{.feeders = to_feeders({0})}).is_accepted);
+  advance_time(20s);
+  EXPECT_TRUE(context.feeders[0].breaker.is_open);
+}
+
 }  // namespace
 }  // namespace zomara

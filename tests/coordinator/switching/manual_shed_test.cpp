@@ -165,6 +165,17 @@ TEST_F(ManualShed, DoesNotReplaceANamedFeeder) {
   EXPECT_EQ(state.manual_shed().stop_reason(), "feeders_unavailable");
 }
 
+TEST_F(ManualShed, WaitsForTheRelayOfANamedFeeder) {
+  apply_command(ManualShedCommand{.feeders = to_feeders({9, 10})});
+  advance_time(200ms);
+  context.feeders[10].is_relay_reachable = false;
+  advance_time(3s);
+  context.feeders[10].is_relay_reachable = true;
+  advance_time(3s);
+  EXPECT_THAT(switched_feeders, ElementsAre(9, 10));
+  EXPECT_EQ(state.manual_shed().status(), wire::PROGRAM_COMPLETED);
+}
+
 TEST(TripTest, OpensTheOnlyArmedFeederWithoutLoad) {
   SwitchingFixture fixture;
   for (SwitchingFeeder& feeder : fixture.context.feeders) {

@@ -278,5 +278,67 @@ TEST_F(RotatingOutage, RefusesAPlanOutsideItsLimits) {
   }
 }
 
+TEST_F(RotatingOutage, ClosesNoFeederThatHasSinceBeenShedByName) {
+  start_plan(make_plan(3));
+  EXPECT_THAT(apply_command(ManualShedCommand{.feeders = to_feeders({0})}).message,
+              testing::HasSubstr("now kept open until a restore: F0."));
+  advance_time(4 * slot_duration);
+  EXPECT_EQ(get_status(), wire::PROGRAM_COMPLETED);
+  EXPECT_THAT(list_open(), ElementsAre(0));
+  apply_command(RestoreCommand{});
+  advance_time(10s);
+  EXPECT_THAT(list_open(), IsEmpty());
+}
+
+TEST_F(RotatingOutage, ShedOfASubstationTakesOverAnOpeningInFlight) {
+  stuck_feeders = {0};
+  start_plan(make_plan(1.5), 100ms);
+  ASSERT_TRUE(apply_command(ManualShedCommand{.substations = {BusId{0}}}).is_accepted);
+  stuck_feeders.clear();
+  advance_time(4 * slot_duration);
+  EXPECT_THAT(list_open(), ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(state.manual_shed().status(), wire::PROGRAM_COMPLETED);
+}
+
+TEST_F(RotatingOutage, RefusesACommandThatWasIssuedBeforeATrip) {
+  OutagePlanCommand plan = make_plan(3);
+  plan.should_replace = true;
+  context.last_unit_trip = context.now - 1s;
+  EXPECT_EQ(apply_command(plan, 2s).reason, "superseded");
+  start_plan(plan);
+  apply_action(OutageAction::suspend, 5s);
+  log_opening(11, context.now - 1s, wire::CAUSE_ADAPTIVE);
+  EXPECT_EQ(apply_command(OutageActionCommand{OutageAction::resume}, 2s).reason, "superseded");
+  EXPECT_EQ(apply_command(OutageActionCommand{OutageAction::end}, 2s).reason, "superseded");
+  EXPECT_EQ(apply_command(plan, 2s).reason, "superseded");
+  EXPECT_TRUE(apply_command(OutageActionCommand{OutageAction::cancel}, 2s).is_accepted);
+  plan.start_time = context.now + 60s;
+  EXPECT_TRUE(apply_command(plan, 2s).is_accepted) << "the trip precedes its start";
+}
+
+TEST_F(RotatingOutage, DelayedCommandDoesNotHideATripThatIsLoggedAfterIt) {
+  ASSERT_TRUE(apply_command(make_plan(3), 2s).is_accepted);
+  log_opening(11, context.now - 1s, wire::CAUSE_ADAPTIVE);
+  advance_time(5s);
+  EXPECT_EQ(get_status(), wire::PROGRAM_SUSPENDED);
+  ASSERT_TRUE(apply_command(OutageActionCommand{OutageAction::resume}, 2s).is_accepted);
+  log_opening(10, context.now - 1s, wire::CAUSE_ADAPTIVE);
+  advance_time(5s);
+  EXPECT_THAT(list_open(), ElementsAre(10, 11));
+}
+
+TEST_F(RotatingOutage, RefusesAResumeThatWasIssuedBeforeASplit) {
+  start_plan(make_plan(3));
+  apply_action(OutageAction::suspend, 5s);
+  context.islands = {.islands = {{.buses = {BusId{0}}}, {.buses = {BusId{1}, BusId{2}}}},
+                     .bus_islands = {0, 1, 1}};
+  advance_time(2s);
+  context.islands = {};
+  advance_time(1s);
+  EXPECT_EQ(apply_command(OutageActionCommand{OutageAction::resume}, 4s).reason, "superseded");
+  apply_action(OutageAction::resume, 1s);
+  EXPECT_EQ(get_status(), wire::PROGRAM_RUNNING);
+}
+
 }  // namespace
 }  // namespace zomara
