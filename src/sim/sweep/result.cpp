@@ -148,10 +148,11 @@ bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable
     if (!violation.incident_index) {
       return violation.kind == collapse_kind && oracle.is_collapsed;
     }
-    const auto is_same = [&](const Violation& other) {
-      return other.kind == violation.kind && other.incident_index == violation.incident_index;
+    const auto is_as_large = [&](const Violation& other) {
+      return other.kind == violation.kind && other.incident_index == violation.incident_index &&
+             other.size >= violation.size;
     };
-    return is_unstable || std::ranges::any_of(oracle.violations, is_same) ||
+    return is_unstable || std::ranges::any_of(oracle.violations, is_as_large) ||
            (is_island_lost(*violation.incident_index) && follows_from_collapse(violation));
   });
 }

@@ -67,9 +67,10 @@ struct ScenarioResult {
   }
 };
 
-/// The oracle excuses only a violation that it has too, in the same incident. A grid that was
-/// already swinging apart excuses amounts and frequencies, but no collapse and no other promise.
-/// An island that collapses with the oracle too excuses only its frequencies and an under-shed.
+/// The oracle excuses only a violation that it has too, in the same incident and at least as large.
+/// A grid that was already swinging apart excuses amounts and frequencies, but no collapse and no
+/// other promise. An island that collapses with the oracle too excuses only its frequencies and an
+/// under-shed.
 bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable);
 
 /// Returns the fields that do not depend on a run.

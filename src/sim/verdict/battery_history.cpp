@@ -37,17 +37,24 @@ std::vector<UnitId> list_batteries(const Grid& grid, const IslandRow* island) {
   return batteries;
 }
 
+bool has_unit_event(const RecordIndex& run, EventType type, UnitId unit, double end_s) {
+  return std::ranges::any_of(run.scenario.events, [&](const ScenarioEvent& event) {
+    return event.type == type && event.unit == unit && event.at_s <= end_s;
+  });
+}
+
+/// Whether an event has kept the unit from delivering by `end_s`.
+bool has_delivery_fault(const RecordIndex& run, UnitId unit, double end_s) {
+  return has_unit_event(run, EventType::control_fault, unit, end_s) ||
+         has_unit_event(run, EventType::unit_trip, unit, end_s);
+}
+
 /// Whether an event has affected the unit or its meter by `end_s`, or its link has failed since
 /// `start_s`.
 bool has_battery_fault(const RecordIndex& run, UnitId unit, double start_s, double end_s) {
   const std::vector<FeederId> relays = list_link_relays(run.grid, unit);
-  return std::ranges::any_of(run.scenario.events,
-                             [&](const ScenarioEvent& event) {
-                               return (event.type == EventType::control_fault ||
-                                       event.type == EventType::meter_fault ||
-                                       event.type == EventType::unit_trip) &&
-                                      event.unit == unit && event.at_s <= end_s;
-                             }) ||
+  return has_delivery_fault(run, unit, end_s) ||
+         has_unit_event(run, EventType::meter_fault, unit, end_s) ||
          (!relays.empty() && std::ranges::all_of(relays, [&](FeederId relay) {
            return run.has_fault(relay, start_s, end_s);
          }));
@@ -102,7 +109,7 @@ bool is_battery_giving_up(const RecordIndex& run, BusId bus, double time_s) {
             find_row(run, unit, time_s - replacement_time_s - to_seconds(exchange_duration))
                 .delivered_mw;
         return newest.delivered_mw < earlier.delivered_mw &&
-               (has_battery_fault(run, unit, time_s - replacement_time_s, time_s) ||
+               (has_delivery_fault(run, unit, time_s) ||
                 compute_sustained_mw(run.grid[unit], newest.energy_mwh, min_relief_duration / 2) <
                     output_mw);
       });

@@ -3,6 +3,7 @@
 
 #include "sim/verdict/battery_history.hpp"
 #include "sim/verdict/checks.hpp"
+#include "sim/verdict/net_deficit.hpp"
 
 namespace zomara {
 namespace {
@@ -78,7 +79,7 @@ std::vector<TableVersion> list_held_versions(const RunRecord& record,
 }
 
 void check_cut_off_relays(const RecordIndex& run, const RecordedIncident& incident,
-                          TableVersion fleet_version, ViolationList& violations) {
+                          TableVersion fleet_version, double loss_mw, ViolationList& violations) {
   const LossRow& loss = incident.losses.front();
   const double deadline_s = loss.time_s + action_deadline_s;
   const double earliest_isolation_s = get_earliest_isolation_s(run.record, loss.time_s);
@@ -93,7 +94,7 @@ void check_cut_off_relays(const RecordIndex& run, const RecordedIncident& incide
   for (const auto& [version, ranking] : run.record.rankings) {
     if (has_plausible_loads(run, version, fleet_version)) {
       leading_ranks[version] =
-          find_leading_ranks(ranking, required_deficit_share * loss.mw - battery_mw);
+          find_leading_ranks(ranking, required_deficit_share * loss_mw - battery_mw);
     }
   }
   for (std::size_t index = 0; index < run.grid.feeders.size(); ++index) {
@@ -121,6 +122,20 @@ void check_cut_off_relays(const RecordIndex& run, const RecordedIncident& incide
   }
 }
 
+/// The newest version with a recorded ranking that relays could act on until the deadline.
+std::optional<TableVersion> find_fresh_version(const RecordIndex& run, double loss_s) {
+  const SystemOptions& options = run.scenario.options;
+  std::optional<TableVersion> version;
+  for (const TableCommitRow& table : run.record.tables) {
+    if (table.committed_s <= loss_s + action_deadline_s &&
+        table.measured_s > loss_s + action_deadline_s - table_min_lifetime_s &&
+        run.record.rankings.contains(table.version)) {
+      version = table.version;
+    }
+  }
+  return options.scheme == Scheme::adaptive && !options.start_in_shadow ? version : std::nullopt;
+}
+
 }  // namespace
 
 void check_no_round_trip(const RecordIndex& run, ViolationList& violations) {
@@ -131,8 +146,19 @@ void check_no_round_trip(const RecordIndex& run, ViolationList& violations) {
     const bool is_promised = incident.losses.front().mw >= standalone_loss_mw &&
                              !incident.starts_with_import &&
                              incident.end_s > incident.start_s + action_deadline_s;
-    if (is_promised && opening != incident.openings.end()) {
-      check_cut_off_relays(run, incident, (*opening)->table_version, violations);
+    if (!is_promised) {
+      continue;
+    }
+    const LossRow& loss = incident.losses.front();
+    if (opening != incident.openings.end()) {
+      check_cut_off_relays(run, incident, (*opening)->table_version, loss.mw, violations);
+    } else if (const auto version = find_fresh_version(run, loss.time_s)) {
+      // Opening nothing is right if load has dropped by as much, or the generation has returned.
+      const double net_mw =
+          loss.mw + std::min(0.0, get_switched_load_mw(run.scenario, incident, loss.time_s));
+      if (net_mw >= standalone_loss_mw) {
+        check_cut_off_relays(run, incident, *version, net_mw, violations);
+      }
     }
   }
 }

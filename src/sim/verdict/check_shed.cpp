@@ -92,11 +92,13 @@ void check_limits(const RecordIndex& run, const RecordedIncident& incident, bool
   const double high_hz = is_fallback ? run.scale_hz(fallback_maximum_hz) : options.maximum_hz;
   const FrequencyRange range =
       run.get_frequency_range(incident.start_s, incident.end_s, incident.get_bus());
-  for (const auto& [kind, is_exceeded] : {std::pair("under_frequency", range.min_hz <= low_hz),
-                                          std::pair("over_frequency", range.max_hz >= high_hz)}) {
-    if (is_exceeded) {
-      violations.add_violation(kind, "incident at {:.2f} s: frequency spanned {:.3f} to {:.3f} Hz",
-                               incident.start_s, range.min_hz, range.max_hz);
+  for (const auto& [kind, excess_hz] : {std::pair("under_frequency", low_hz - range.min_hz),
+                                        std::pair("over_frequency", range.max_hz - high_hz)}) {
+    if (excess_hz >= 0) {
+      violations.add_sized_violation(
+          kind, excess_hz,
+          fmt::format("incident at {:.2f} s: frequency spanned {:.3f} to {:.3f} Hz",
+                      incident.start_s, range.min_hz, range.max_hz));
     }
   }
 }
@@ -105,11 +107,15 @@ void check_recovery(const RecordIndex& run, const RecordedIncident& incident,
                     ViolationList& violations) {
   const double start_s = incident.get_last_loss_s() + loss_recovery_s - measurement_window_s;
   const double limit_hz = run.scenario.options.steady_minimum_hz;
-  if (run.get_frequency(start_s, incident.end_s, incident.get_bus()).empty() ||
-      run.get_frequency_range(start_s, incident.end_s, incident.get_bus()).min_hz < limit_hz) {
-    violations.add_violation("no_recovery",
-                             "incident at {:.2f} s: frequency did not hold {:g} Hz from {:.2f} s",
-                             incident.start_s, limit_hz, start_s);
+  const double min_hz =
+      run.get_frequency(start_s, incident.end_s, incident.get_bus()).empty()
+          ? 0
+          : run.get_frequency_range(start_s, incident.end_s, incident.get_bus()).min_hz;
+  if (min_hz < limit_hz) {
+    violations.add_sized_violation(
+        "no_recovery", limit_hz - min_hz,
+        fmt::format("incident at {:.2f} s: frequency did not hold {:g} Hz from {:.2f} s",
+                    incident.start_s, limit_hz, start_s));
   }
 }
 
@@ -121,31 +127,39 @@ struct PartialDeficit {
   double optional_mw = 0;  ///< The losses that are too small to need a shed.
 };
 
+struct AmountError {
+  double shed_mw = 0;
+  double excess_mw = 0;  ///< Beyond the tolerance.
+};
+
 /// Returns the total shed before `until_s` if it ever exceeded `deficit`. Added load excuses only
 /// the openings that follow it.
-std::optional<double> find_over_shed_mw(const RecordIndex& run, const RecordedIncident& incident,
-                                        const PartialDeficit& deficit, double until_s) {
+std::optional<AmountError> find_over_shed(const RecordIndex& run, const RecordedIncident& incident,
+                                          const PartialDeficit& deficit, double until_s) {
   const bool has_surplus = incident.starts_with_import && deficit.mw <= 0;
   const double limit_mw = deficit.mw + (has_surplus ? 0 : get_shed_tolerance_mw(deficit.mw));
   double shed_mw = 0;
+  double excess_mw = 0;
   for (const BreakerRow* opening : incident.openings) {
     shed_mw += opening->mw;
-    if (opening->time_s < until_s && shed_mw > limit_mw &&
-        shed_mw > limit_mw + deficit.repeated_mw +
-                      get_switched_load_mw(run.scenario, incident, deficit.last_loss_s,
-                                           opening->time_s)) {
-      return incident.get_shed_mw(until_s);
+    if (opening->time_s < until_s && shed_mw > limit_mw) {
+      const double added_mw =
+          deficit.repeated_mw +
+          get_switched_load_mw(run.scenario, incident, deficit.last_loss_s, opening->time_s);
+      excess_mw = std::max(excess_mw, shed_mw - limit_mw - std::max(0.0, added_mw));
     }
+  }
+  if (excess_mw > 0) {
+    return AmountError{incident.get_shed_mw(until_s), excess_mw};
   }
   // Batteries can take their relief back, so theirs counts only once it has settled.
   if (const double time_s = get_settled_time_s(incident); time_s <= until_s) {
     const double battery_mw = get_battery_relief_mw(run, incident, time_s);
     shed_mw = incident.get_shed_mw(time_s) + battery_mw;
-    if (battery_mw > 0 && !incident.is_interrupted &&
-        shed_mw >
-            limit_mw + deficit.repeated_mw +
-                std::max(0.0, get_switched_load_mw(run.scenario, incident, deficit.last_loss_s))) {
-      return shed_mw;
+    excess_mw = shed_mw - limit_mw - deficit.repeated_mw -
+                std::max(0.0, get_switched_load_mw(run.scenario, incident, deficit.last_loss_s));
+    if (battery_mw > 0 && !incident.is_interrupted && excess_mw > 0) {
+      return AmountError{shed_mw, excess_mw};
     }
   }
   return std::nullopt;
@@ -175,14 +189,15 @@ bool is_island_dead_after(const RecordIndex& run, const RecordedIncident& incide
 
 /// An over-shed counts after each loss, and an under-shed only after the last that leaves a
 /// machine running.
-void check_amount(const RecordIndex& run, const RecordedIncident& incident,
+void check_amount(const RecordIndex& run, const RecordedIncident& incident, bool is_relief_required,
                   ViolationList& violations) {
   PartialDeficit deficit;
   PartialDeficit live_deficit;
-  const auto report_amount = [&](std::string_view kind, double shed_mw) {
-    violations.add_violation(kind,
-                             "incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",
-                             incident.start_s, shed_mw, deficit.mw);
+  const auto report_amount = [&](std::string_view kind, const AmountError& error) {
+    violations.add_sized_violation(
+        kind, error.excess_mw,
+        fmt::format("incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",
+                    incident.start_s, error.shed_mw, deficit.mw));
   };
   for (std::size_t index = 0; index < incident.losses.size(); ++index) {
     const LossRow& loss = incident.losses[index];
@@ -192,8 +207,8 @@ void check_amount(const RecordIndex& run, const RecordedIncident& incident,
     deficit.optional_mw += loss.mw < optional_loss_mw ? std::max(loss.mw, 0.0) : 0;
     const bool is_last = index + 1 == incident.losses.size();
     const double until_s = is_last ? incident.end_s : incident.losses[index + 1].time_s;
-    if (const auto shed_mw = find_over_shed_mw(run, incident, deficit, until_s)) {
-      report_amount("over_shed", *shed_mw);
+    if (const auto error = find_over_shed(run, incident, deficit, until_s)) {
+      report_amount("over_shed", *error);
     }
     if (!is_island_dead_after(run, incident, loss)) {
       live_deficit = deficit;
@@ -205,9 +220,10 @@ void check_amount(const RecordIndex& run, const RecordedIncident& incident,
   const double battery_mw = get_battery_relief_mw(run, incident, settled_s);
   const double shed_mw =
       incident.get_shed_mw(battery_mw == 0 ? incident.end_s : settled_s) + battery_mw;
-  if (!incident.is_interrupted && shed_mw < get_min_shed_mw(run, incident, deficit) -
-                                                get_reserve_credit_mw(run.scenario, incident)) {
-    report_amount("under_shed", shed_mw);
+  const double missing_mw = get_min_shed_mw(run, incident, deficit) -
+                            get_reserve_credit_mw(run.scenario, incident) - shed_mw;
+  if (is_relief_required && missing_mw > 0) {
+    report_amount("under_shed", {shed_mw, missing_mw});
   }
 }
 
@@ -224,8 +240,8 @@ bool has_unscheduled_loss(const RecordIndex& run) {
   return count > std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss);
 }
 
-/// Without the wide area, a small loss may go unanswered. That excuses no opening in a surplus.
-bool is_amount_promised(const RecordIndex& run, const RecordedIncident& incident) {
+/// Without the wide area, a small loss may go unanswered. That excuses no over-shed.
+bool is_relief_promised(const RecordIndex& run, const RecordedIncident& incident) {
   const double loss_mw = incident.deficit_mw + incident.sum_repeated_mw();
   return loss_mw >= standalone_loss_mw || (incident.starts_with_import && loss_mw <= 0) ||
          !run.is_wide_area_down(incident.start_s, incident.start_s + 1);
@@ -250,11 +266,12 @@ void check_shed(const RecordIndex& run, ViolationList& violations) {
     violations.set_incident_index(index);
     const bool is_fallback = run.is_fleet_in_fallback(incident);
     check_limits(run, incident, is_fallback, violations);
-    if (!is_fallback && is_amount_promised(run, incident)) {
-      if (!incident.is_interrupted) {
+    if (!is_fallback) {
+      const bool is_relief_required = !incident.is_interrupted && is_relief_promised(run, incident);
+      if (is_relief_required) {
         check_recovery(run, incident, violations);
       }
-      check_amount(run, incident, violations);
+      check_amount(run, incident, is_relief_required, violations);
     }
   }
 }

@@ -16,9 +16,11 @@ class ViolationList {
   template <typename... Arguments>
   void add_violation(std::string_view kind, fmt::format_string<Arguments...> format,
                      Arguments&&... arguments) {
-    violations_.push_back({promise_, std::string(kind),
-                           fmt::format(format, std::forward<Arguments>(arguments)...),
-                           incident_index_});
+    add_sized_violation(kind, 1, fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void add_sized_violation(std::string_view kind, double size, std::string message) {
+    violations_.push_back({promise_, std::string(kind), std::move(message), incident_index_, size});
   }
 
   /// Later violations belong to this incident.

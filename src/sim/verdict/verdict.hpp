@@ -34,6 +34,8 @@ struct Violation {
   std::string message;
   /// Set for a wrong amount or frequency.
   std::optional<std::size_t> incident_index;
+  /// The distance beyond the limit, in MW for an amount and in Hz for a frequency. Otherwise 1.
+  double size = 1;
 };
 
 inline constexpr const char* false_opening_kind = "false_opening";

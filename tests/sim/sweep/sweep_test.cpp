@@ -227,6 +227,14 @@ TEST(Oracle, ExcusesOnlyTheSameKindInTheSameIncident) {
   EXPECT_FALSE(is_excluded(make_verdict("over_shed", 0), oracle, false));
 }
 
+TEST(Oracle, ExcusesNoViolationThatIsLargerThanItsOwn) {
+  const auto make_verdict = [](double size) {
+    return Verdict{.violations = {{Promise::shed, "under_frequency", "", 0, size}}};
+  };
+  EXPECT_TRUE(is_excluded(make_verdict(0.1), make_verdict(0.1), false));
+  EXPECT_FALSE(is_excluded(make_verdict(0.11), make_verdict(0.1), false));
+}
+
 TEST(Oracle, LostIslandExcusesOnlyItsFrequenciesAndAnUnderShed) {
   const Verdict oracle{.incidents = {{.is_island_collapsed = true}}};
   const auto is_excused = [&](const char* kind) {

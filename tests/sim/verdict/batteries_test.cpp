@@ -62,6 +62,16 @@ TEST_F(BatteryVerdict, AllowsLateOpeningOnlyForEmptyingBattery) {
   EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
+TEST_F(BatteryVerdict, AllowsLateOpeningForAFailedBatteryButNotForItsMeter) {
+  add_relief(57, 20);
+  add_relief(60, 10);
+  add_opening(2, 60.1);
+  scenario.events.push_back({.at_s = 59, .type = EventType::meter_fault});
+  EXPECT_EQ(list_violation_kinds(), Kinds{false_opening_kind});
+  scenario.events.back().type = EventType::control_fault;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
 TEST_F(BatteryVerdict, RefusesCommandWithNoLoss) {
   record.unit_commands.insert(record.unit_commands.begin(), {20, UnitId{0}, false, 1, 0, 5});
   EXPECT_EQ(list_violation_kinds(), Kinds{"false_command"});

@@ -215,6 +215,42 @@ TEST_F(VerdictTest, RequiresCutOffRelayToAct) {
   EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
+TEST_F(VerdictTest, RequiresCutOffRelayToActIfNothingOpened) {
+  record.breakers.clear();
+  record.log.clear();
+  isolate_relays(1, 1, 30);
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"no_local_action", "under_shed"}));
+  add_load_step(40.1, -40);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, ForbidsOverShedOfSmallLossWhileWideAreaIsDown) {
+  add_fault({Role::concentrator, 0}, FaultType::crash, 39);
+  add_fault({Role::concentrator, 1}, FaultType::crash, 39);
+  record.losses[0].mw = 25;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"over_shed"});
+  record.breakers.resize(1);
+  record.log.resize(1);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, MeasuresEachViolationFromItsLimit) {
+  const auto get_size = [&](const char* kind) {
+    const std::vector<Violation> violations = judge_shed(scenario, record).violations;
+    const auto violation = std::ranges::find(violations, kind, &Violation::kind);
+    return violation == violations.end() ? 0 : violation->size;
+  };
+  record.losses[0].mw = 30;
+  EXPECT_NEAR(get_size("over_shed"), 7, 1e-9);
+  record.losses[0].mw = 50;
+  EXPECT_NEAR(get_size("under_shed"), 5, 1e-9);
+  set_frequency(41, 42, 51.3);
+  set_frequency(55, 56, 48.6);
+  EXPECT_NEAR(get_size("over_frequency"), 0.3, 1e-9);
+  EXPECT_NEAR(get_size("under_frequency"), 0.2, 1e-9);
+  EXPECT_NEAR(get_size("no_recovery"), 1.2, 1e-9);
+}
+
 TEST_F(VerdictTest, JudgesCutOffRelayOnTheTableThatItHolds) {
   record.breakers[1].feeder = record.log[1].feeder = FeederId{4};
   isolate_relays(1, 1, 30.5);
