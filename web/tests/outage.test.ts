@@ -113,8 +113,14 @@ async function checkBlackout(page: Page, standIn: StandIn) {
   await expectText(getGroup(page, "Relays armed"), "\n0 of 48");
   await saveScreenshot(page, "blackout");
   await selectPage(page, "Table");
-  await page.getByLabel("Search").fill("Mill3");
-  await expectText(getPanel(page, "Ranked table"), /Mill3.*about \d/s);
+  await page.getByLabel("Search").fill("Mill");
+  // The trips are separate commands, so any feeder but the protected Mill1 may be shed in between.
+  const rows = getPanel(page, "Ranked table").getByRole("row").filter({ hasText: "Mill" });
+  await expect.poll(() => rows.count()).toBe(12);
+  await expectText(rows.filter({ has: page.getByTitle("Mill1", { exact: true }) }), /about \d/);
+  await expect
+    .poll(async () => (await rows.allInnerTexts()).filter((row) => !/about \d|\bopen\b/.test(row)))
+    .toEqual([]);
   await saveScreenshot(page, "held-load");
 }
 
