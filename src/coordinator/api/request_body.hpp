@@ -41,6 +41,7 @@ class RequestBody {
   /// Returns one body for each object of an array; none if `key` is absent.
   std::vector<RequestBody> take_objects(const std::string& key);
 
+  bool has_key(const std::string& key) const { return object_.contains(key); }
   /// Throws unless the body has `key`, and returns `key`.
   std::string require_key(const std::string& key) const;
 

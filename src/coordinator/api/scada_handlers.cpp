@@ -61,13 +61,7 @@ void check_output_sign(const Grid& grid, const wire::UnitTelemetry& telemetry) {
   }
 }
 
-}  // namespace
-
-wire::UnitTelemetry parse_telemetry(const ApiRequest& request) {
-  const Grid& grid = request.grid;
-  RequestBody body(request, true);
-  wire::UnitTelemetry telemetry;
-  take_measured_time(body, request.now.grid, telemetry);
+void take_units(const Grid& grid, RequestBody& body, wire::UnitTelemetry& telemetry) {
   telemetry.mutable_is_online()->Resize(static_cast<int>(grid.units.size()), false);
   telemetry.mutable_output_mw()->Resize(static_cast<int>(grid.units.size()), 0);
   std::vector<int> entry_counts(grid.units.size());
@@ -81,8 +75,21 @@ wire::UnitTelemetry parse_telemetry(const ApiRequest& request) {
     }
   }
   check_output_sign(grid, telemetry);
-  const LineIndexes open_lines = body.take_lines("open_lines", grid).value_or(LineIndexes());
-  telemetry.mutable_open_lines()->Assign(open_lines.begin(), open_lines.end());
+}
+
+}  // namespace
+
+wire::UnitTelemetry parse_telemetry(const ApiRequest& request) {
+  RequestBody body(request, true);
+  wire::UnitTelemetry telemetry;
+  take_measured_time(body, request.now.grid, telemetry);
+  const std::optional<LineIndexes> open_lines = body.take_lines("open_lines", request.grid);
+  if (open_lines) {
+    telemetry.mutable_open_lines()->Assign(open_lines->begin(), open_lines->end());
+  }
+  if (!open_lines || body.has_key("units")) {
+    take_units(request.grid, body, telemetry);
+  }
   body.reject_unknown_keys();
   return telemetry;
 }

@@ -81,9 +81,11 @@ Control::Control(const StationContext& context, std::size_t master_index, Report
       scan_(points_.get_grid()) {}
 
 void Control::handle_request(Now now, const Request& request) {
-  if (replies_.size() >= max_reply_count) {
+  const std::size_t reply_count =
+      replies_.size() + telemetry_replies_.size() + line_writes_.get_pending_count();
+  if (reply_count >= max_reply_count) {
     throw ProtocolError("connections_dropped",
-                        fmt::format("{} replies wait for acknowledgements", replies_.size()));
+                        fmt::format("{} replies wait for acknowledgements", reply_count));
   }
   try {
     dispatch_request(now, request);
@@ -91,12 +93,17 @@ void Control::handle_request(Now now, const Request& request) {
     const Cause confirmation = request.cause == Cause::deactivation
                                    ? Cause::deactivation_confirmation
                                    : Cause::activation_confirmation;
-    add_reply(request, refusal.cause.value_or(confirmation), true);
-    context_.diagnostics.report_error(
-        now.monotonic, "requests_refused",
-        fmt::format("refused type {} at address {} from master {}: {}", to_index(request.type),
-                    request.address, master_.name, refusal.what()));
+    refuse_request(now, request, refusal.cause.value_or(confirmation), refusal.what());
   }
+}
+
+void Control::refuse_request(Now now, const Request& request, Cause cause,
+                             std::string_view message) {
+  add_reply(request, cause, true);
+  context_.diagnostics.report_error(
+      now.monotonic, "requests_refused",
+      fmt::format("refused type {} at address {} from master {}: {}", to_index(request.type),
+                  request.address, master_.name, message));
 }
 
 void Control::dispatch_request(Now now, const Request& request) {
@@ -176,11 +183,47 @@ void Control::write_telemetry(Now now, const Point& point, const Request& reques
     throw Refusal(fmt::format("the value must be finite, got {}", request.value));
   }
   check_time_tag(now.grid, request, max_telemetry_age, max_clock_skew);
+  if (point.signal == Signal::line_is_open && !request.is_select) {
+    return line_writes_.add_write(now.monotonic, point.subject, request);
+  }
   add_reply(request, Cause::activation_confirmation);
   if (!request.is_select) {
     scan_.set_value(now, point, request);
     add_reply(request, Cause::activation_termination);
   }
+}
+
+void Control::confirm_line_writes(Now now) {
+  for (const auto& [request, is_committed] :
+       line_writes_.take_outcomes(now.monotonic, context_.image.get_snapshot())) {
+    if (is_committed) {
+      add_reply(request, Cause::activation_confirmation);
+      add_reply(request, Cause::activation_termination);
+    } else {
+      refuse_request(now, request, Cause::activation_confirmation,
+                     fmt::format("the line's state was not committed within {} s",
+                                 LineWrites::commit_timeout / 1s));
+    }
+  }
+}
+
+void Control::post_telemetry(Now now) {
+  // A post lists every open line, including those that were written on other connections.
+  const std::optional<LineSet>& open_lines = context_.image.get_snapshot().open_lines;
+  if (!open_lines) {
+    return;
+  }
+  api::Json body = scan_.take_body(now).value_or(api::Json());
+  const bool is_scan = !body.is_null();
+  if (!line_writes_.take_due_post(now.monotonic) && !is_scan) {
+    return;
+  }
+  body["open_lines"] =
+      api::encode_array(line_writes_.apply_states(*open_lines),
+                        [&](std::uint32_t line) { return points_.get_grid().lines[line].name; });
+  const std::uint64_t call_id =
+      start_call({"POST", "/api/v1/telemetry", master_.telemetry_token, api::serialize_json(body)});
+  scan_call_id_ = is_scan ? call_id : scan_call_id_;
 }
 
 void Control::select_or_execute(Now now, const Point& point, const Request& request) {
@@ -257,11 +300,8 @@ void Control::handle_response(Now now, std::uint64_t call_id, const HttpResponse
 }
 
 void Control::advance_time(Now now) {
-  if (std::optional<std::string> body =
-          scan_.take_body(now, context_.image.get_snapshot().open_lines)) {
-    scan_call_id_ =
-        start_call({"POST", "/api/v1/telemetry", master_.telemetry_token, std::move(*body)});
-  }
+  confirm_line_writes(now);
+  post_telemetry(now);
   commands_.remove_if([&](Command& command) {
     if (now.monotonic >= command.deadline) {
       finish_command(now, command,
@@ -303,6 +343,8 @@ void Control::finish_command(Now now, const Command& command, const HttpResponse
 
 void Control::stop_connection() {
   replies_.clear();
+  telemetry_replies_.clear();
+  line_writes_ = {};
   selection_.reset();
   scan_ = TelemetryScan(points_.get_grid());
   for (Command& command : commands_) {
@@ -310,12 +352,12 @@ void Control::stop_connection() {
   }
 }
 
-std::optional<std::string> Control::take_reply() {
-  if (replies_.empty()) {
+std::optional<std::string> Control::take_first(std::deque<std::string>& replies) {
+  if (replies.empty()) {
     return std::nullopt;
   }
-  std::string reply = std::move(replies_.front());
-  replies_.pop_front();
+  std::string reply = std::move(replies.front());
+  replies.pop_front();
   return reply;
 }
 
@@ -325,7 +367,9 @@ std::uint64_t Control::start_call(HttpRequest request) {
 }
 
 void Control::add_reply(const Request& request, Cause cause, bool is_negative) {
-  replies_.push_back(encode_reply(request, context_.config.common_address, cause, is_negative));
+  const std::optional<std::size_t> index = points_.find_address(request.address);
+  (index && is_telemetry(points_[*index].signal) ? telemetry_replies_ : replies_)
+      .push_back(encode_reply(request, context_.config.common_address, cause, is_negative));
 }
 
 }  // namespace zomara::iec104

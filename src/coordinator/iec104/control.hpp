@@ -4,6 +4,7 @@
 #include <list>
 
 #include "common/config/iec104_config.hpp"
+#include "coordinator/iec104/line_writes.hpp"
 #include "coordinator/iec104/reporter.hpp"
 #include "coordinator/iec104/station_output.hpp"
 #include "coordinator/iec104/telemetry_scan.hpp"
@@ -33,6 +34,9 @@ class Control {
   /// Above the replies to a scan of `max_unit_count` units and `max_line_count` lines.
   static constexpr std::size_t max_reply_count = 32'768;
 
+  /// With more replies to telemetry waiting, the master writes faster than the link confirms.
+  static constexpr std::size_t max_telemetry_backlog = 32;
+
   /// `context` and `reporter` must outlive this object.
   Control(const StationContext& context, std::size_t master_index, Reporter& reporter);
 
@@ -44,7 +48,10 @@ class Control {
   /// Forgets the selection, the scan and the replies. A command in progress continues.
   void stop_connection();
 
-  std::optional<std::string> take_reply();
+  /// Replies to telemetry have their own queue, because a master can keep it full for ever.
+  std::optional<std::string> take_reply() { return take_first(replies_); }
+  std::optional<std::string> take_telemetry_reply() { return take_first(telemetry_replies_); }
+  bool has_telemetry_backlog() const { return telemetry_replies_.size() > max_telemetry_backlog; }
 
  private:
   struct Selection {
@@ -61,10 +68,15 @@ class Control {
     bool may_have_executed = false;
   };
 
+  static std::optional<std::string> take_first(std::deque<std::string>& replies);
+
   void dispatch_request(Now now, const Request& request);
   void handle_interrogation(const Request& request);
   void handle_control(Now now, const Request& request);
   void write_telemetry(Now now, const Point& point, const Request& request);
+  void confirm_line_writes(Now now);
+  void post_telemetry(Now now);
+  void refuse_request(Now now, const Request& request, Cause cause, std::string_view message);
   void select_or_execute(Now now, const Point& point, const Request& request);
   void finish_command(Now now, const Command& command, const HttpResponse& response);
   std::uint64_t start_call(HttpRequest request);
@@ -76,9 +88,11 @@ class Control {
   const PointList& points_;
   Reporter& reporter_;
   std::deque<std::string> replies_;
+  std::deque<std::string> telemetry_replies_;
   std::optional<Selection> selection_;
   std::list<Command> commands_;
   TelemetryScan scan_;
+  LineWrites line_writes_;
   std::uint64_t call_count_ = 0;
   std::uint64_t scan_call_id_ = 0;
 };

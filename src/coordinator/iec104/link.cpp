@@ -93,7 +93,7 @@ std::optional<std::string> Link::handle_frame(MonotonicTime now, std::string_vie
   if (++unacknowledged_count_ == 1) {
     acknowledgement_deadline_ = now + parameters_.t2;
   }
-  if (unacknowledged_count_ >= parameters_.w) {
+  if (unacknowledged_count_ >= parameters_.w && !is_busy_) {
     send_acknowledgement();
   }
   return std::string(asdu);
@@ -149,11 +149,12 @@ void Link::advance_time(MonotonicTime now) {
 }
 
 void Link::send_asdu(MonotonicTime now, std::string_view asdu) {
+  unacknowledged_count_ = is_busy_ ? unacknowledged_count_ : 0;
   send_frame(to_sequence_number(get_sent_count()) << send_number_shift |
-                 to_sequence_number(received_count_) << receive_number_shift,
+                 to_sequence_number(received_count_ - unacknowledged_count_)
+                     << receive_number_shift,
              asdu);
   send_times_.push_back(now);
-  unacknowledged_count_ = 0;
 }
 
 void Link::send_acknowledgement() {

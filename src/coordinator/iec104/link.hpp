@@ -34,6 +34,10 @@ class Link {
   /// Requires `can_send`.
   void send_asdu(MonotonicTime now, std::string_view asdu);
 
+  /// While it is set, received frames are acknowledged only after t2, so the master's window k
+  /// slows it down.
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
+
   std::string take_output() { return std::exchange(output_, {}); }
 
   State get_state() const { return state_; }
@@ -51,6 +55,7 @@ class Link {
 
   Iec104LinkParameters parameters_;
   State state_ = State::stopped;
+  bool is_busy_ = false;
   std::string partial_frame_;
   std::string output_;
 

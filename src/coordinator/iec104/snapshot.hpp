@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,6 +23,9 @@ struct Event {
 /// By master: it has acknowledged the events of every write that was submitted up to this time.
 using EventCursors = std::map<std::string, GridTime>;
 
+/// Indexes of `Grid::lines`.
+using LineSet = std::set<std::uint32_t>;
+
 /// What the coordinator's thread passes to the server's.
 struct Snapshot {
   Now now;
@@ -31,8 +35,10 @@ struct Snapshot {
   std::vector<Event> events;  ///< Those since the previous snapshot.
   /// Of the newest write whose events have been passed. The epoch until the store has been read.
   GridTime write_time;
-  EventCursors cursors;                ///< As committed.
-  std::set<std::uint32_t> open_lines;  ///< In the newest committed telemetry.
+  EventCursors cursors;  ///< As committed.
+  /// In the newest telemetry. Absent until the coordinator has received any, or loaded the store.
+  std::optional<LineSet> open_lines;
+  std::optional<LineSet> committed_open_lines;  ///< Absent until it has loaded the store.
 };
 
 }  // namespace zomara::iec104

@@ -146,11 +146,17 @@ Snapshot SnapshotSource::take_snapshot(Now now, const api::SystemSummary& summar
   Snapshot snapshot{.now = now};
   ValueWriter(coordinator_, summary, points_, snapshot).write_values();
   add_events(snapshot);
-  // A scan repeats these lines, so one that only a device shows open would stay open for ever.
-  const stored::Settings& settings = coordinator_.get_state().settings;
-  std::ranges::set_difference(find_lines(points_.get_grid(), settings.open_lines()),
-                              find_lines(points_.get_grid(), settings.device_open_lines()),
-                              std::inserter(snapshot.open_lines, snapshot.open_lines.end()));
+  if (coordinator_.get_status(now).is_loaded) {
+    // A scan repeats these lines, so one that only a device shows open would stay open for ever.
+    const stored::Settings& settings = coordinator_.get_state().settings;
+    LineSet& lines = snapshot.committed_open_lines.emplace();
+    std::ranges::set_difference(find_lines(points_.get_grid(), settings.open_lines()),
+                                find_lines(points_.get_grid(), settings.device_open_lines()),
+                                std::inserter(lines, lines.end()));
+  }
+  const std::optional<LineIndexes> received_lines = coordinator_.find_received_open_lines();
+  snapshot.open_lines = received_lines ? LineSet(received_lines->begin(), received_lines->end())
+                                       : snapshot.committed_open_lines;
   return snapshot;
 }
 

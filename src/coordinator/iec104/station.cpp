@@ -98,6 +98,7 @@ void Station::receive_bytes(MonotonicTime now, ConnectionId id, std::string_view
       if (asdu) {
         groups_[connection.master_index].control.handle_request(get_now(now),
                                                                 decode_request(*asdu));
+        connection.link.set_busy(groups_[connection.master_index].control.has_telemetry_backlog());
       }
     }
     send_frames(now, id, connection);
@@ -147,6 +148,17 @@ void Station::drop_connection(MonotonicTime now, ConnectionId id, const Protocol
   close_connection(id);
 }
 
+/// Replies to telemetry and the reporter's ASDUs take turns, so that neither starves the other.
+std::optional<std::string> Station::take_asdu(MonotonicTime now, const Link& link, Group& group) {
+  std::optional<std::string> asdu = group.control.take_reply();
+  for (int turn = 0; turn < 2 && !asdu; ++turn) {
+    asdu = std::exchange(group.is_reporter_next, !group.is_reporter_next)
+               ? group.reporter.take_asdu(now, link.get_sent_count() + 1)
+               : group.control.take_telemetry_reply();
+  }
+  return asdu;
+}
+
 void Station::send_frames(MonotonicTime now, ConnectionId id, Connection& connection) {
   Group& group = groups_[connection.master_index];
   Link& link = connection.link;
@@ -156,13 +168,11 @@ void Station::send_frames(MonotonicTime now, ConnectionId id, Connection& connec
     link.send_asdu(now, asdu.get_bytes());
   }
   while (link.can_send()) {
-    std::optional<std::string> asdu = group.control.take_reply();
-    if (!asdu) {
-      asdu = group.reporter.take_asdu(now, link.get_sent_count() + 1);
-    }
+    const std::optional<std::string> asdu = take_asdu(now, link, group);
     if (!asdu) {
       break;
     }
+    link.set_busy(group.control.has_telemetry_backlog());
     link.send_asdu(now, *asdu);
   }
   if (std::string bytes = link.take_output(); !bytes.empty()) {

@@ -48,6 +48,7 @@ class Station {
     Control control;
     std::optional<ConnectionId> started_id;  ///< It is also set while that link is stopping.
     bool is_initialization_reported = false;
+    bool is_reporter_next = false;
   };
 
   struct Connection {
@@ -60,6 +61,7 @@ class Station {
   void close_if_unavailable(MonotonicTime now);
   void follow_link_state(ConnectionId id, const Connection& connection);
   static void stop_group(Group& group);
+  static std::optional<std::string> take_asdu(MonotonicTime now, const Link& link, Group& group);
   void send_frames(MonotonicTime now, ConnectionId id, Connection& connection);
   void drop_connection(MonotonicTime now, ConnectionId id, const ProtocolError& error);
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/api/json.hpp"
-
 namespace zomara::iec104 {
 namespace {
 
@@ -17,10 +15,8 @@ void TelemetryScan::set_value(Now now, const Point& point, const Request& reques
     units_[point.subject].output = {request.value,
                                     request.time_tag ? request.time_tag->time : now.grid,
                                     request.time_tag.has_value()};
-  } else if (point.signal == Signal::unit_is_online) {
-    units_[point.subject].is_online = request.value != 0;
   } else {
-    line_states_[point.subject] = request.value != 0;
+    units_[point.subject].is_online = request.value != 0;
   }
   write_time_ = now.monotonic;
   const bool is_complete = std::ranges::all_of(units_, [](const UnitValues& unit) {
@@ -30,7 +26,7 @@ void TelemetryScan::set_value(Now now, const Point& point, const Request& reques
       is_complete ? std::optional(completion_time_.value_or(now.monotonic)) : std::nullopt;
 }
 
-std::optional<std::string> TelemetryScan::take_body(Now now, std::set<std::uint32_t> open_lines) {
+std::optional<api::Json> TelemetryScan::take_body(Now now) {
   if (!completion_time_ ||
       now.monotonic < std::min(write_time_ + idle_duration, *completion_time_ + max_delay)) {
     return std::nullopt;
@@ -53,16 +49,7 @@ std::optional<std::string> TelemetryScan::take_body(Now now, std::set<std::uint3
   if (has_time_tags || now.grid - oldest_time > max_undated_age) {
     body["measured_s"] = api::encode_time(oldest_time);
   }
-  for (const auto& [line, is_open] : line_states_) {
-    if (is_open) {
-      open_lines.insert(line);
-    } else {
-      open_lines.erase(line);
-    }
-  }
-  body["open_lines"] =
-      api::encode_array(open_lines, [&](std::uint32_t line) { return grid_->lines[line].name; });
-  return api::serialize_json(body);
+  return body;
 }
 
 }  // namespace zomara::iec104

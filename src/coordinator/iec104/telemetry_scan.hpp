@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <set>
 
+#include "coordinator/api/json.hpp"
 #include "coordinator/iec104/points.hpp"
 
 namespace zomara::iec104 {
@@ -20,11 +19,11 @@ class TelemetryScan {
   /// `grid` must outlive the scan.
   explicit TelemetryScan(const Grid& grid) : grid_(&grid), units_(grid.units.size()) {}
 
+  /// `point` is a unit's status or output.
   void set_value(Now now, const Point& point, const Request& request);
 
-  /// Returns the body of a POST to /api/v1/telemetry, if one is due. A line that the master has not
-  /// written is open if it is among `open_lines`.
-  std::optional<std::string> take_body(Now now, std::set<std::uint32_t> open_lines);
+  /// Returns the units' part of a POST to /api/v1/telemetry, if one is due.
+  std::optional<api::Json> take_body(Now now);
 
  private:
   struct Output {
@@ -40,7 +39,6 @@ class TelemetryScan {
 
   const Grid* grid_;
   std::vector<UnitValues> units_;
-  std::map<std::uint32_t, bool> line_states_;
   MonotonicTime write_time_;
   std::optional<MonotonicTime> completion_time_;
 };

@@ -234,7 +234,8 @@ void Coordinator::handle_message(Now now, NodeId sender, const wire::Message& me
 std::optional<std::string> Coordinator::handle_telemetry(Now now,
                                                          const wire::UnitTelemetry& telemetry,
                                                          CoordinatorOutput& output) {
-  if (implementation_->node.contradicts_load(now.grid, telemetry)) {
+  if (!telemetry.is_online().empty() &&
+      implementation_->node.contradicts_load(now.grid, telemetry)) {
     return "The total output_mw is at most half of the load that the relays measure.";
   }
   if (!implementation_->node.add_telemetry(now.grid, telemetry)) {
@@ -243,6 +244,13 @@ std::optional<std::string> Coordinator::handle_telemetry(Now now,
   send_telemetry_parts(telemetry, {Role::coordinator, get_config().index},
                        get_config().server_counts.coordinator_count, output.messages);
   return std::nullopt;
+}
+
+std::optional<std::vector<std::uint32_t>> Coordinator::find_received_open_lines() const {
+  const Observations& node = implementation_->node;
+  const bool is_newest = node.open_lines_time != GridTime() &&
+                         node.open_lines_time >= node.units.get_state().measured_time;
+  return is_newest ? std::optional(node.open_lines) : std::nullopt;
 }
 
 void Coordinator::handle_store_response(Now now, const StoreResponse& response,

@@ -172,22 +172,23 @@ double Observations::estimate_load_mw(GridTime now) const {
 }
 
 bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {
-  if (contradicts_load(now, telemetry)) {
+  const bool has_units = !telemetry.is_online().empty();
+  if (has_units && contradicts_load(now, telemetry)) {
     return true;
   }
   const auto is_line = [&](std::uint32_t index) { return index < config.grid->lines.size(); };
   if (!std::ranges::all_of(telemetry.open_lines(), is_line) ||
-      !units.add_telemetry(now, telemetry)) {
+      (has_units && !units.add_telemetry(now, telemetry))) {
     return false;
   }
-  if (to_grid_time(telemetry.measured_ns()) > units.get_state().measured_time) {
+  if (has_units && to_grid_time(telemetry.measured_ns()) > units.get_state().measured_time) {
     return true;  // Its values are older than its date.
   }
   if (const GridTime time = to_grid_time(telemetry.measured_ns()); time > open_lines_time) {
     open_lines.assign(telemetry.open_lines().begin(), telemetry.open_lines().end());
     open_lines_time = time;
   }
-  if (to_grid_time(telemetry.measured_ns()) == units.get_state().measured_time) {
+  if (has_units && to_grid_time(telemetry.measured_ns()) == units.get_state().measured_time) {
     units.record_load(estimate_load_mw(now));
   }
   trips.add_telemetry(telemetry);

@@ -224,7 +224,8 @@ TEST_F(ControlTest, TelemetryReachesTheTable) {
   output_mw[0] -= 10;
   output_mw.back() = 0;
   write_statuses(master);
-  send_asdu(master, make_single_command(100'002, true));
+  send_asdu(master, make_single_command(100'002, true), 1s);
+  calls.clear();
   for (int scan = 0; scan < 5; ++scan) {
     write_outputs(master);
     run_for(1s);
@@ -245,6 +246,82 @@ TEST_F(ControlTest, TelemetryReachesTheTable) {
   run_for(1s);
   ASSERT_EQ(calls.size(), 6);
   EXPECT_EQ(Json::parse(calls.back().body)["open_lines"], Json({grid.lines[1].name}));
+}
+
+TEST_F(ControlTest, LineIsConfirmedOnlyOnceCommittedAndNeedsNoScan) {
+  has_plant = false;
+  TestConnection& follower = open_connection(1 - get_leader());
+  EXPECT_THAT(send_asdu(follower, make_single_command(100'002, true)), IsEmpty());
+  while (follower.list_objects(45).empty()) {
+    run_for(Coordinator::timer_period);
+  }
+  EXPECT_THAT(get_coordinator(get_leader()).get_state().settings.open_lines(),
+              ElementsAre(grid.lines[1].name));
+  EXPECT_EQ(follower.list_objects(45).at(0).cause, confirmed);
+  calls.clear();
+  EXPECT_THAT(send_asdu(follower, make_single_command(100'002, true), 100ms),
+              ElementsAre(confirmed, terminated));
+  EXPECT_THAT(calls, IsEmpty());
+}
+
+TEST_F(ControlTest, LineIsRefusedIfTheStoreDoesNotCommitIt) {
+  has_plant = is_store_available = false;
+  EXPECT_THAT(send_asdu(master, make_single_command(100'002, true), 9s), ElementsAre(refused));
+}
+
+TEST_F(ControlTest, ReversedLineIsNotConfirmedByTheStateBeforeBothWrites) {
+  has_plant = false;
+  send_asdu(master, make_single_command(100'002, true), Coordinator::timer_period);
+  send_asdu(master, make_single_command(100'002, false));
+  while (master.list_objects(45).size() < 4) {
+    run_for(Coordinator::timer_period);
+  }
+  close_connection(master);
+  run_for(2s);
+  EXPECT_THAT(read_json("/lines")["items"], IsEmpty());
+}
+
+TEST_F(ControlTest, RestartedCoordinatorPostsNoScanBeforeItKnowsTheOpenLines) {
+  has_plant = false;
+  ASSERT_EQ(get_leader(), 0);
+  ASSERT_THAT(send_asdu(master, make_single_command(100'002, true), 1s),
+              ElementsAre(confirmed, terminated));
+  is_store_available = false;
+  restart_last_server();
+  run_for(1s);
+  TestConnection& next = open_connection(1);
+  write_statuses(next);
+  for (int scan = 0; scan < 8; ++scan) {
+    is_store_available = scan > 0;
+    write_outputs(next);
+    run_for(1s);
+  }
+  EXPECT_GT(get_count("scans_accepted", 1), 0);
+  EXPECT_EQ(read_json("/lines")["items"].size(), 1);
+}
+
+TEST_F(ControlTest, TelemetryThatExceedsTheLinkIsSlowedAndStarvesNoEvent) {
+  constexpr Duration round_trip_time = 250ms;
+  master.acknowledges = false;
+  const auto exchange_frames = [&](Duration duration) {
+    for (; duration > 0s; duration -= round_trip_time) {
+      const std::uint64_t received_count = master.received_count;
+      const std::uint64_t window_end = master.acknowledged_count + config.link.k;
+      while (master.sent_count < window_end) {
+        send_bytes(master,
+                   make_i_frame(master.sent_count++, received_count, make_set_point(21'001, 100)));
+      }
+      send_bytes(master, make_s_frame(received_count));
+      run_for(round_trip_time);
+    }
+  };
+  exchange_frames(30s);
+  open_breakers(0, 1);
+  exchange_frames(1s);
+  EXPECT_THAT(list_event_feeders(master), ElementsAre(0));
+  EXPECT_GT(master.sent_count, 12 * 30) << "half of the link carries at least 12 writes a second";
+  EXPECT_LE(2 * master.sent_count - master.list_objects(50).size(),
+            Control::max_telemetry_backlog + 2 * config.link.k);
 }
 
 TEST_F(ControlTest, ScanDoesNotHoldOpenALineThatOnlyADeviceReported) {

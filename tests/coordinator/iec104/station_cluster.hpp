@@ -24,6 +24,7 @@ struct TestConnection {
   bool acknowledges = true;
   std::uint64_t sent_count = 0;
   std::uint64_t received_count = 0;
+  std::uint64_t acknowledged_count = 0;  ///< The station's newest N(R).
   std::vector<ReceivedObject> objects;
   std::map<std::uint32_t, ReceivedObject> values;  ///< The newest of each monitored point.
   std::string received_bytes;
@@ -43,6 +44,9 @@ struct TestConnection {
     while (!bytes.empty()) {
       const std::string_view frame = bytes.substr(0, 2 + read_integer(bytes, 1, 1));
       bytes.remove_prefix(frame.size());
+      if ((frame[2] & 3) != 3) {
+        acknowledged_count = read_integer(frame, 4, 2) >> 1;
+      }
       if ((frame[2] & 1) == 0) {
         ++received_count;
         receive_asdu(frame.substr(6));
