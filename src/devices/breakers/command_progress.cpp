@@ -69,7 +69,9 @@ void CommandProgress::apply_event(GridTime now, const Event& event) {
 
 GridTime CommandProgress::get_deadline() const {
   const auto* executed = std::get_if<Executed>(&phase_);
-  return executed != nullptr ? executed->time + max_travel_time : command_.expiry;
+  // Contacts can be late. For a trip, the load shows that, and the shed cannot wait.
+  const Duration contact_delay = has_operation(BreakerOperation::close) ? device_timeout : 0s;
+  return executed != nullptr ? executed->time + max_travel_time + contact_delay : command_.expiry;
 }
 
 bool CommandProgress::explains_opening(GridTime time) const {

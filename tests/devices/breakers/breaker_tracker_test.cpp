@@ -219,16 +219,32 @@ TEST_F(PendingCommandTest, RepeatedCloseGetsOnePulse) {
   EXPECT_FALSE(tracker.accepts_command(now, add_command()));
 }
 
-TEST_F(PendingCommandTest, UnansweredCloseIsUnknownUntilReadAfterItsTravel) {
+TEST_F(PendingCommandTest, UnansweredCloseIsUnknownUntilReadAfterItsTravelAndContactDelay) {
   start_tracker(true);
   add_command();
   tracker.set_write_result(now, WriteResult::unanswered);
   EXPECT_FALSE(get_status().is_known);
   now += 5s;
-  poll_for(200ms, true, 0);
+  poll_for(800ms, true, 0);
   EXPECT_FALSE(get_status().is_known);
-  poll_for(200ms, true, 0);
+  poll_for(100ms, true, 0);
   EXPECT_TRUE(get_status().is_known);
+}
+
+TEST_F(PendingCommandTest, LateContactsDoNotShowAClosingAsFailed) {
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  poll_for(1s, true);
+  save_record();
+  write_command();
+  for (Duration delay = 0s; delay < 100ms + device_timeout; delay += sample_period) {
+    poll_for(sample_period, true);
+    ASSERT_FALSE(get_status().is_known) << delay / 1ms;
+    ASSERT_FALSE(tracker.get_record().is_unobserved);
+  }
+  poll_for(sample_period, false);
+  save_record();
+  EXPECT_EQ(get_status(), (BreakerStatus{{1, false}}));
 }
 
 TEST_F(PendingCommandTest, TripWaitsOnlyForADeviceThatKeepsResponding) {
