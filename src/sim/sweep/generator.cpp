@@ -14,6 +14,7 @@
 #include "sim/sweep/cut_off_profile.hpp"
 #include "sim/sweep/events_profile.hpp"
 #include "sim/sweep/fault_draws.hpp"
+#include "sim/sweep/faulty_inputs_profile.hpp"
 #include "sim/sweep/imitations_profile.hpp"
 #include "sim/sweep/links_profile.hpp"
 #include "sim/sweep/measurement_draws.hpp"
@@ -322,6 +323,8 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_links(draft, 64);
     case Profile::batteries:
       return draw_batteries(draft);
+    case Profile::faulty_inputs:
+      return draw_faulty_inputs(draft);
     default:
       return draw_relief(draft, profile);
   }

@@ -43,16 +43,18 @@ enum class Profile : std::uint8_t {
   links,
   links_slow,
   batteries,
+  faulty_inputs,
 };
 
 /// Indexed by `Profile`.
-inline constexpr std::array<std::string_view, 30> profile_names = {
+inline constexpr std::array<std::string_view, 31> profile_names = {
     "protection",      "blackout",        "quiet",         "faults",         "relief",
     "relief_servers",  "relief_cheapest", "relief_second", "steady",         "stress",
     "scripted",        "relief_storm",    "relief_pause",  "relief_lossy",   "relief_latency",
     "relief_blackout", "events",          "events_faults", "corner_cases",   "line_outage",
     "fallback",        "cut_off",         "imitations",    "events_extreme", "substations",
-    "short_circuits",  "splits",          "links",         "links_slow",     "batteries"};
+    "short_circuits",  "splits",          "links",         "links_slow",     "batteries",
+    "faulty_inputs"};
 
 /// Throws `InputError` for an unknown name.
 Profile parse_profile(std::string_view name);
