@@ -23,7 +23,6 @@ namespace {
 
 constexpr std::size_t max_host_count = 5000;
 constexpr std::size_t max_account_count = 1000;
-constexpr std::uint32_t max_server_count = 32;
 
 /// For a role with two nodes on a host. Each block of 1,000 hosts has a range of indexes for each
 /// lane. Keys are stored by these indexes, so they must not change.

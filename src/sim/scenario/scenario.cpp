@@ -140,7 +140,8 @@ Scenario parse_scenario(std::string text, const std::filesystem::path& path,
 ServerCounts get_default_server_counts(std::size_t relay_count) {
   constexpr std::size_t relays_per_concentrator = 1700;
   const std::size_t count = (relay_count + relays_per_concentrator - 1) / relays_per_concentrator;
-  return {.concentrator_count = std::max<std::uint32_t>(min_server_count, count)};
+  return {.concentrator_count =
+              std::clamp<std::uint32_t>(count, min_server_count, max_server_count)};
 }
 
 }  // namespace zomara

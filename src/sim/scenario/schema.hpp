@@ -3,6 +3,7 @@
 #include <array>
 #include <string_view>
 
+#include "common/input/fleet.hpp"
 #include "common/input/number_range.hpp"
 #include "sim/scenario/scenario.hpp"
 
@@ -70,7 +71,7 @@ void visit_plant_keys(Settings& plant, Visitor&& visit) {
 /// Calls `visit(key, field, maximum)` for each key of `[servers]`.
 template <typename Counts, typename Visitor>
 void visit_server_keys(Counts& counts, Visitor&& visit) {
-  visit("concentrator_count", counts.concentrator_count, 64);
+  visit("concentrator_count", counts.concentrator_count, max_server_count);
   visit("coordinator_count", counts.coordinator_count, 9);
   visit("store_count", counts.store_count, 7);
 }

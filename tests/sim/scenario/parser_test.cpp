@@ -32,6 +32,7 @@ TEST(ScenarioParser, RejectsBadSettingsWithFileLineAndCause) {
   expect_error("[plant]\nopen_lines = ['L99']", "line 3: unknown name \"L99\" in open_lines");
   expect_error("[plant]\nmin_breaker_time_ms = 90", "must be at most max_breaker_time_ms (80)");
   expect_error("[servers]\nstore_count = 4", "line 3: store_count must be odd");
+  expect_error("[servers]\nconcentrator_count = 33", "line 3: concentrator_count must be");
 }
 
 TEST(ScenarioParser, RejectsBadEventsWithLineAndCause) {
