@@ -180,7 +180,10 @@ OperatorCommand parse_outage_action(const ApiRequest& request) {
 
 OperatorCommand parse_trim(const ApiRequest& request) {
   RequestBody body(request);
-  return finish_command(body, TrimCommand{*body.take_time(body.require_key("before_s"))});
+  return finish_command(
+      body, TrimCommand{
+                .before = *body.take_time(body.require_key("before_s")),
+                .should_trim_closings = body.take_boolean("should_trim_closings").value_or(false)});
 }
 
 OperatorCommand parse_abort(const ApiRequest& request) {

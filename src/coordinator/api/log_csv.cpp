@@ -85,8 +85,9 @@ HttpResponse get_closings_csv(const ApiRequest& request) {
   std::string text =
       "feeder,substation,tariff,customers,operation_count,opened_utc,closed_utc,committed_utc,"
       "outage_duration_s,cause,reporter\r\n";
-  for (const auto& [record, committed_time, batch_number] : state.closings.get_entries()) {
-    const Outage outage = find_outage(state.log, record);
+  for (const auto& [record, committed_time, batch_number, updated_time] :
+       state.closings.get_entries()) {
+    const Outage outage = find_outage(state, record);
     const std::array cells = {
         format_key_cells(grid, record),
         format_time_cell(outage.opened_time),

@@ -150,7 +150,7 @@ HttpResponse list_closings(const ApiRequest& request) {
   return make_json_response(encode_page(request, entries.size(), [&](std::size_t index) -> Json {
     const wire::LogRecord& record = entries[index].record;
     const Feeder& feeder = grid.feeders.at(record.feeder());
-    const Outage outage = find_outage(state.log, record);
+    const Outage outage = find_outage(state, record);
     return {
         {"feeder", feeder.name},
         {"substation", grid[feeder.substation].name},

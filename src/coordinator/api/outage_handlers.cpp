@@ -45,8 +45,9 @@ OutageQuery parse_query(const ApiRequest& request, const TimeZone& zone) {
   }
   query.is_still_open = [&request, &state](FeederId feeder, std::uint32_t operation_count) {
     const BreakerState& breaker = request.coordinator.get_fleet()[feeder].breaker;
-    // The log can be ahead of the readings.
-    return operation_count == state.outages.get_logged_entries(feeder).back().operation_count &&
+    // The log can be ahead of the readings, but a retired feeder is never read again.
+    return !request.grid[feeder].is_retired &&
+           operation_count == state.outages.get_logged_entries(feeder).back().operation_count &&
            (breaker.operation_count < operation_count ||
             (breaker.operation_count == operation_count &&
              request.get_summary().positions[to_index(feeder)].is_open));

@@ -17,8 +17,16 @@ inline constexpr std::size_t max_audit_size_bytes = 16'000'000;
 
 inline constexpr double capacity_alarm_share = 0.75;
 
+/// Returns how many entries of the log of `operation` count toward `max_log_entry_count`. A closing
+/// that has outlived its opening does not, because the client that trimmed it cannot save closings.
+std::size_t count_limited_entries(const CommittedState& state, BreakerOperation operation);
+
 /// Returns the larger of the two shares of capacity in use.
 double get_used_capacity_share(const CommittedState& state);
+
+/// Returns the first record of the log of closings, if a release that had no such log has trimmed
+/// openings. Their closings are then never logged.
+std::optional<StreamRecord> make_closings_start(const CommittedState& state, GridTime now);
 
 struct TrimPlan {
   std::string refusal_reason;

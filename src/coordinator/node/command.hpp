@@ -43,6 +43,8 @@ struct AlarmAcknowledgement {
 /// Deletes the log and audit entries that were committed before a time.
 struct TrimCommand {
   GridTime before;
+  /// A client that predates the log of closings has not saved them.
+  bool should_trim_closings = false;
 };
 
 /// Puts feeders in shadow mode, or arms them.

@@ -120,10 +120,16 @@ void LogWriter::recover_lost_records(GridTime now) {
 }
 
 void LogWriter::prepare_write(Now now, WriteBatch& batch) {
+  if (std::exchange(is_first_write_, false) && logs_closings()) {
+    if (std::optional<StreamRecord> record = make_closings_start(node_.get_state(), now.grid)) {
+      return batch.push_back(std::move(*record));
+    }
+  }
   if (now.grid - recovery_time_ >= recovery_period) {
     recover_lost_records(now.grid);
   }
-  const std::size_t entry_count = get_log().get_entries().size();
+  const std::size_t entry_count =
+      get_queue().is_empty() ? 0 : count_limited_entries(node_.get_state(), operation_);
   stored::LogBatch records;
   while (!get_queue().is_empty() && in_flight_.size() < max_batch_count &&
          entry_count + in_flight_.size() < max_log_entry_count) {

@@ -39,6 +39,7 @@ class LogWriter {
   /// The operation count of each breaker whose log was incomplete at `recovery_time_`.
   std::vector<std::pair<FeederId, std::uint32_t>> incomplete_breakers_;
   GridTime recovery_time_;
+  bool is_first_write_ = true;
 };
 
 }  // namespace zomara

@@ -18,6 +18,10 @@ auto get_detail_level(const wire::LogRecord& record) {
   return std::tuple(cause != wire::CAUSE_UNKNOWN, is_own_command, field_count);
 }
 
+bool is_retained(const LogEntry& entry, const LogTrim& trim) {
+  return entry.record.operation_count() > trim.trimmed_counts[entry.record.feeder()];
+}
+
 }  // namespace
 
 GridTime LogEntry::get_opening_time() const {
@@ -33,6 +37,9 @@ stored::RetainedEntry LogEntry::encode_entry() const {
   stored::RetainedEntry entry;
   *entry.mutable_record() = record;
   entry.set_committed_ns(to_nanoseconds(committed_time));
+  if (updated_time > committed_time) {
+    entry.set_updated_ns(to_nanoseconds(updated_time));
+  }
   return entry;
 }
 
@@ -87,7 +94,8 @@ void EventLog::apply_checkpoint(const stored::LogCheckpoint& checkpoint) {
   entry_indexes_.clear();
   std::vector<LogEntry> previous_entries = std::exchange(entries_, {});
   for (const stored::RetainedEntry& entry : checkpoint.retained_entries()) {
-    add_entry({entry.record(), to_grid_time(entry.committed_ns()), applied_batch_count_});
+    add_entry({entry.record(), to_grid_time(entry.committed_ns()), applied_batch_count_,
+               to_grid_time(entry.updated_ns())});
   }
   for (LogEntry& entry : previous_entries) {
     add_entry(std::move(entry));
@@ -107,33 +115,59 @@ void EventLog::apply_checkpoint(const stored::LogCheckpoint& checkpoint) {
                           : std::nullopt;
 }
 
-std::size_t EventLog::count_batches_before(GridTime time) const {
-  return std::ranges::find_if(batch_times_, [&](GridTime other) { return other >= time; }) -
-         batch_times_.begin();
-}
-
-GridTime EventLog::get_time_limit(std::size_t batch_count, std::size_t entry_count) const {
-  return std::min(
-      batch_count < batch_times_.size() ? batch_times_[batch_count] + 1ns : GridTime::max(),
-      entry_count < entries_.size() ? entries_[entry_count].committed_time + 1ns : GridTime::max());
-}
-
-stored::LogCheckpoint EventLog::make_checkpoint(
-    std::size_t batch_count, const std::function<bool(const wire::LogRecord&)>& is_needed) const {
-  const std::uint64_t last_number = applied_batch_count_ - batch_times_.size() + batch_count;
-  stored::LogCheckpoint checkpoint;
-  auto& counts = *checkpoint.mutable_trimmed_counts();
-  counts.Add(trimmed_counts_.begin(), trimmed_counts_.end());
+LogTrim EventLog::select_trim(GridTime before, const LogTrimLimits& limits,
+                              const std::function<bool(const wire::LogRecord&)>& is_needed) const {
+  // A candidate's time is the latest among it and the earlier entries of its breaker.
+  std::vector<std::pair<GridTime, OpeningKey>> candidates;
   for (const auto& [key, index] : entry_indexes_) {
-    std::uint32_t& count = counts[static_cast<int>(key.first)];
-    if (key.second == count + 1 && entries_[index].batch_number <= last_number &&
+    const bool follows_candidate =
+        !candidates.empty() && candidates.back().second == OpeningKey(key.first, key.second - 1);
+    const GridTime time = std::max(entries_[index].get_last_change_time(),
+                                   follows_candidate ? candidates.back().first : GridTime());
+    if ((follows_candidate || key.second == trimmed_counts_[key.first] + 1) && time < before &&
         !is_needed(entries_[index].record)) {
-      ++count;
+      candidates.emplace_back(time, key);
     }
   }
+  if (candidates.size() > limits.max_entry_count) {
+    const auto end = candidates.begin() + static_cast<std::ptrdiff_t>(limits.max_entry_count);
+    std::ranges::nth_element(candidates, end);
+    before = end->first;
+    candidates.erase(end, candidates.end());
+  }
+  LogTrim trim{.trimmed_counts = trimmed_counts_, .entry_count = candidates.size()};
+  for (const auto& [time, key] : candidates) {
+    ++trim.trimmed_counts[key.first];
+  }
+  trim.batch_count = count_replaceable_batches(trim, before, limits);
+  return trim;
+}
+
+std::size_t EventLog::count_replaceable_batches(const LogTrim& trim, GridTime before,
+                                                const LogTrimLimits& limits) const {
+  const std::uint64_t first_number = count_deleted_batches() + 1;
+  std::vector<std::size_t> retained_counts(batch_times_.size());
   for (const LogEntry& entry : entries_) {
-    if (entry.batch_number <= last_number &&
-        entry.record.operation_count() > counts[static_cast<int>(entry.record.feeder())]) {
+    if (is_retained(entry, trim)) {
+      ++retained_counts[std::max(entry.batch_number, first_number) - first_number];
+    }
+  }
+  std::size_t batch_count = 0;
+  std::size_t retained_count = 0;
+  while (batch_count < std::min(batch_times_.size(), limits.max_batch_count) &&
+         batch_times_[batch_count] < before &&
+         retained_count + retained_counts[batch_count] <= limits.max_retained_count) {
+    retained_count += retained_counts[batch_count++];
+  }
+  return batch_count;
+}
+
+stored::LogCheckpoint EventLog::make_checkpoint(const LogTrim& trim) const {
+  stored::LogCheckpoint checkpoint;
+  checkpoint.mutable_trimmed_counts()->Add(trim.trimmed_counts.begin(), trim.trimmed_counts.end());
+  for (const LogEntry& entry : entries_) {
+    if (entry.batch_number <= count_deleted_batches() + trim.batch_count &&
+        is_retained(entry, trim)) {
       *checkpoint.add_retained_entries() = entry.encode_entry();
     }
   }
@@ -164,8 +198,9 @@ void EventLog::add_entry(LogEntry entry) {
   const auto [match, is_new] =
       entry_indexes_.try_emplace(get_opening_key(entry.record), entries_.size());
   if (!is_new) {
-    wire::LogRecord& existing = entries_[match->second].record;
-    existing = merge_records(entry.record, existing);
+    LogEntry& existing = entries_[match->second];
+    existing.record = merge_records(entry.record, existing.record);
+    existing.updated_time = std::max(existing.updated_time, entry.get_last_change_time());
     return;
   }
   entries_.push_back(std::move(entry));

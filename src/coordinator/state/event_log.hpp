@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <limits>
 #include <map>
 #include <optional>
 #include <utility>
@@ -26,6 +28,9 @@ struct LogEntry {
   GridTime committed_time;  ///< Of the first record with this key.
   /// Of the batch that stores it, counted by this copy of the log.
   std::uint64_t batch_number = 0;
+  GridTime updated_time;  ///< Of the last record that added details. The epoch if none did.
+
+  GridTime get_last_change_time() const { return std::max(committed_time, updated_time); }
 
   /// Returns the time of the opening or, if that was lost, of the commit, which is later.
   GridTime get_opening_time() const;
@@ -40,6 +45,21 @@ struct LogEntry {
 /// the other. A relay's own record of its trip command outranks a neighbour's reading.
 wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogRecord& existing);
 
+/// What one trim deletes from a log.
+struct LogTrim {
+  std::vector<std::uint32_t> trimmed_counts;  ///< By feeder, after the trim.
+  std::size_t entry_count = 0;
+  std::size_t batch_count = 0;  ///< The oldest batches, which the checkpoint replaces.
+
+  bool is_empty() const { return entry_count + batch_count == 0; }
+};
+
+struct LogTrimLimits {
+  std::size_t max_entry_count = std::numeric_limits<std::size_t>::max();
+  std::size_t max_batch_count = std::numeric_limits<std::size_t>::max();
+  std::size_t max_retained_count = std::numeric_limits<std::size_t>::max();
+};
+
 /// The committed openings, or closings, each listed once under (feeder, operation count).
 class EventLog {
  public:
@@ -48,17 +68,15 @@ class EventLog {
 
   void apply_batch(const stored::LogBatch& batch);
 
-  /// Returns how many of the oldest batches were submitted before `time`.
-  std::size_t count_batches_before(GridTime time) const;
+  bool has_batches() const { return !batch_times_.empty(); }
 
-  /// Returns a time before which at most about `batch_count` batches were submitted, and
-  /// `entry_count` entries committed.
-  GridTime get_time_limit(std::size_t batch_count, std::size_t entry_count) const;
+  /// Selects the oldest entries that last changed before `before`. An entry stays if `is_needed`,
+  /// or if an earlier one of its breaker stays or is missing. Entries are deleted independently of
+  /// the batches that store them, so no limit prevents a later trim from continuing.
+  LogTrim select_trim(GridTime before, const LogTrimLimits& limits,
+                      const std::function<bool(const wire::LogRecord&)>& is_needed) const;
 
-  /// Returns the checkpoint that replaces the oldest `batch_count` batches. It retains an entry if
-  /// `is_needed`, or if an earlier opening of its breaker is retained or missing.
-  stored::LogCheckpoint make_checkpoint(
-      std::size_t batch_count, const std::function<bool(const wire::LogRecord&)>& is_needed) const;
+  stored::LogCheckpoint make_checkpoint(const LogTrim& trim) const;
 
   /// The store now holds only the newest `batch_count` batches.
   void trim_batches(std::size_t batch_count);
@@ -103,6 +121,11 @@ class EventLog {
  private:
   void apply_checkpoint(const stored::LogCheckpoint& checkpoint);
   void add_entry(LogEntry entry);
+  /// Returns the number of the newest batch that the store no longer holds.
+  std::uint64_t count_deleted_batches() const { return applied_batch_count_ - batch_times_.size(); }
+  /// Returns how many of the oldest batches one checkpoint can replace.
+  std::size_t count_replaceable_batches(const LogTrim& trim, GridTime before,
+                                        const LogTrimLimits& limits) const;
   bool is_trimmed(const wire::LogRecord& record) const {
     return record.operation_count() <= trimmed_counts_[record.feeder()];
   }

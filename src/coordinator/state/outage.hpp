@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/state/event_log.hpp"
+#include "coordinator/state/committed_state.hpp"
 
 namespace zomara {
 
@@ -14,11 +14,17 @@ struct Outage {
 };
 
 /// Returns the outage that the record `closing` ended.
-inline Outage find_outage(const EventLog& openings, const wire::LogRecord& closing) {
-  const LogEntry* opening =
-      openings.find_entry(FeederId{closing.feeder()}, closing.operation_count());
-  return {to_grid_time(opening != nullptr ? opening->record.opened_ns() : 0),
-          to_grid_time(closing.closing().closed_ns())};
+inline Outage find_outage(const CommittedState& state, const wire::LogRecord& closing) {
+  const FeederId feeder{closing.feeder()};
+  Outage outage{.closed_time = to_grid_time(closing.closing().closed_ns())};
+  if (const LogEntry* opening = state.log.find_entry(feeder, closing.operation_count())) {
+    outage.opened_time = to_grid_time(opening->record.opened_ns());
+  } else if (const auto* entry =
+                 state.outages.find_archived_entry(feeder, closing.operation_count());
+             entry != nullptr && !entry->is_start_lost) {
+    outage.opened_time = entry->start_time;
+  }
+  return outage;
 }
 
 }  // namespace zomara

@@ -89,13 +89,28 @@ void OutageLedger::apply_batch(const stored::LogBatch& batch, const EventLog& op
 
 void OutageLedger::apply_archive(const stored::ArchivedOutages& archive) {
   for (const stored::ArchivedOutage& outage : archive.outages()) {
+    archived_indexes_[outage.feeder()].push_back(archived_entries_.size());
     archived_entries_.push_back(decode_entry(outage));
-    archived_counts_[outage.feeder()] =
-        std::max(archived_counts_[outage.feeder()], outage.operation_count());
   }
   for (std::size_t feeder = 0; feeder < logged_entries_.size(); ++feeder) {
-    erase_entries(feeder, archived_counts_[feeder]);
+    erase_entries(feeder, get_archived_count(feeder));
   }
+}
+
+std::uint32_t OutageLedger::get_archived_count(std::size_t feeder) const {
+  const std::vector<std::uint32_t>& indexes = archived_indexes_[feeder];
+  return indexes.empty() ? 0 : archived_entries_[indexes.back()].operation_count;
+}
+
+const LedgerEntry* OutageLedger::find_archived_entry(FeederId feeder,
+                                                     std::uint32_t operation_count) const {
+  const std::vector<std::uint32_t>& indexes = archived_indexes_[to_index(feeder)];
+  const auto get_count = [&](std::uint32_t index) {
+    return archived_entries_[index].operation_count;
+  };
+  const auto match = std::ranges::lower_bound(indexes, operation_count, {}, get_count);
+  return match != indexes.end() && get_count(*match) == operation_count ? &archived_entries_[*match]
+                                                                        : nullptr;
 }
 
 stored::ArchivedOutages OutageLedger::make_archive(const stored::LogCheckpoint& checkpoint) const {
@@ -116,7 +131,7 @@ void OutageLedger::update_entry(const wire::LogRecord& key, const EventLog& open
   const FeederId feeder{key.feeder()};
   const std::uint32_t count = key.operation_count();
   const LogEntry* opening = openings.find_entry(feeder, count);
-  if (opening == nullptr || count <= archived_counts_[key.feeder()]) {
+  if (opening == nullptr || count <= get_archived_count(key.feeder())) {
     return;
   }
   std::vector<LedgerEntry>& entries = logged_entries_[key.feeder()];

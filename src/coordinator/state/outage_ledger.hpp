@@ -27,7 +27,7 @@ struct LedgerEntry {
 class OutageLedger {
  public:
   explicit OutageLedger(std::size_t feeder_count)
-      : logged_entries_(feeder_count), archived_counts_(feeder_count) {}
+      : logged_entries_(feeder_count), archived_indexes_(feeder_count) {}
 
   /// Call it after `batch` has been applied to `openings` or to `closings`.
   void apply_batch(const stored::LogBatch& batch, const EventLog& openings,
@@ -42,15 +42,19 @@ class OutageLedger {
     return logged_entries_[to_index(feeder)];
   }
   std::span<const LedgerEntry> get_archived_entries() const { return archived_entries_; }
+  /// Returns null unless a trim has archived that outage.
+  const LedgerEntry* find_archived_entry(FeederId feeder, std::uint32_t operation_count) const;
 
  private:
   void update_entry(const wire::LogRecord& key, const EventLog& openings, const EventLog& closings);
+  /// A follower reads the streams of one write in any order, so the log's count can differ.
+  std::uint32_t get_archived_count(std::size_t feeder) const;
   void erase_entries(std::size_t feeder, std::uint32_t last_count);
 
   std::vector<std::vector<LedgerEntry>> logged_entries_;  ///< By feeder.
   std::vector<LedgerEntry> archived_entries_;
-  /// By feeder. A follower reads the streams of one write in any order.
-  std::vector<std::uint32_t> archived_counts_;
+  /// Into `archived_entries_`, by feeder and ascending operation count.
+  std::vector<std::vector<std::uint32_t>> archived_indexes_;
 };
 
 }  // namespace zomara

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/protocol/event_cursor_limits.hpp"
+#include "coordinator/state/write_gaps.hpp"
 
 namespace zomara {
 namespace {
@@ -86,7 +87,7 @@ void Replica::submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>&
   if (mirror_.is_store_empty()) {
     head.set_cluster_id(to_index(boot_id_) ^ static_cast<std::uint64_t>(to_nanoseconds(now.grid)));
   }
-  head.set_submitted_ns(to_nanoseconds(now.grid));
+  set_submission_time(now.grid, head);
   for (const wire::EventCursor& cursor : std::exchange(proposed_cursors_, {})) {
     merge_cursor(cursor, *head.mutable_event_cursors());
   }

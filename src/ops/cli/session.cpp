@@ -94,10 +94,7 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   std::size_t command_count = 0;
   do {  // Each command deletes a limited number of records.
     try {
-      const double issued_s = read_sample_time_s(std::chrono::steady_clock::now());
-      outcome = client_.post_json("/trim", {{"before_s", before_s},
-                                            {"request_id", generate_request_id(issued_s)},
-                                            {"issued_s", issued_s}});
+      outcome = send_trim(before_s);
     } catch (const UnavailableError& error) {
       throw UnavailableError(
           "{}\nThe store may have been trimmed. Keep {}, and archive again to a new file.",
@@ -117,6 +114,24 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   }
   print_response(outcome, format_outcome);
   return outcome.at("accepted");
+}
+
+Json Session::send_trim(double before_s) {
+  constexpr const char* closings_key = "should_trim_closings";
+  const double issued_s = read_sample_time_s(std::chrono::steady_clock::now());
+  Json body = {{"before_s", before_s},
+               {closings_key, true},
+               {"request_id", generate_request_id(issued_s)},
+               {"issued_s", issued_s}};
+  try {
+    return client_.post_json("/trim", body);
+  } catch (const InputError& error) {
+    if (std::string_view(error.what()).find(closings_key) == std::string_view::npos) {
+      throw;
+    }
+  }
+  body.erase(closings_key);  // A leader of an earlier build rejects it, and always trims closings.
+  return client_.post_json("/trim", body);
 }
 
 double Session::read_sample_time_s(MonotonicTime local_time, bool is_upper_bound) {

@@ -37,6 +37,7 @@ class Session {
   bool archive_records(const std::string& path, double retained_days);
 
  private:
+  Json send_trim(double before_s);
   Json send_command(const std::string& path, Json body, std::string request_id, double issued_s);
 
   /// Returns a lower bound of the sample clock's time at `local_time`, or an upper bound.

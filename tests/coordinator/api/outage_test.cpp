@@ -130,6 +130,35 @@ TEST_F(OutageAccounting, FiguresSurviveArchivesAndARestart) {
   EXPECT_EQ(read_report()["total"]["outage_count"], 4 * 32);
 }
 
+TEST_F(OutageAccounting, TrimDeletesClosingsOnlyOnRequest) {
+  add_past_outage(0, -2h, -1h);
+  advance_time(62s);
+  const Json expected = read_json("/closings")["items"];
+  ASSERT_EQ(expected.at(0)["outage_duration_s"], 3600);
+  Json body = {{"before_s", std::stod(format_time_s(-61s))}};
+  ASSERT_EQ(send_command("/trim", body)["accepted"], true);
+  EXPECT_EQ(send_command("/trim", body)["reason"], "nothing_to_trim");
+  EXPECT_EQ(read_json("/log")["total_count"], 0);
+  EXPECT_EQ(read_json("/closings")["items"], expected);
+  body["should_trim_closings"] = true;
+  ASSERT_EQ(send_command("/trim", body)["accepted"], true);
+  EXPECT_EQ(read_json("/closings")["total_count"], 0);
+}
+
+TEST_F(OutageAccounting, OutageOfARetiredFeederDoesNotContinue) {
+  open_breaker(FeederId{0}, wire::CAUSE_EXTERNAL);
+  advance_time(1s);
+  ASSERT_EQ(read_report()["total"]["ongoing_count"], 1);
+  grid.feeders[0].is_retired = true;
+  restart_last_coordinator();
+  advance_time(3s);
+  const Json total =
+      Json::parse(wait_for_response(start_request(make_read("/outages"), 1)).body)["total"];
+  EXPECT_EQ(total["ongoing_count"], 0);
+  EXPECT_EQ(total["missing_time_count"], 1);
+  EXPECT_EQ(total["customer_minutes"], 0);
+}
+
 TEST_F(OutageAccounting, RefusesABadQueryAndLimitsItsRate) {
   for (const char* query : {"period=week", "time_zone=Mars", "since_s=5&until_s=4",
                             "since_s=0&period=day", "min_duration_s=-1"}) {

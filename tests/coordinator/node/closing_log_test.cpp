@@ -26,7 +26,7 @@ struct ClosingLog : ArmedCluster {
   const std::vector<LogEntry>& get_closings() const { return get_state().closings.get_entries(); }
 
   void trim_logs() {
-    ASSERT_TRUE(execute_command(TrimCommand{now.grid - 60s}).outcome.is_accepted());
+    ASSERT_TRUE(execute_command(TrimCommand{now.grid - 60s, true}).outcome.is_accepted());
     restart_all_nodes();
     run_for(25s);
   }
@@ -44,7 +44,7 @@ TEST_F(ClosingLog, ListsAClosingOnceWhenTheLeaderFailsBeforeItAcknowledges) {
   run_for(1s);
   EXPECT_TRUE(acknowledgements.at(0).is_closing());
   ASSERT_EQ(get_closings().size(), 1);
-  EXPECT_EQ(find_outage(get_state().log, get_closings()[0].record).get_duration_s(), 5);
+  EXPECT_EQ(find_outage(get_state(), get_closings()[0].record).get_duration_s(), 5);
   ASSERT_EQ(get_state().log.get_entries().size(), 1);
   EXPECT_EQ(get_state().log.get_entries()[0].record.cause(), wire::CAUSE_ADAPTIVE);
 }
@@ -68,7 +68,7 @@ TEST_F(ClosingLog, RecoversAClosingThatNoRelayHolds) {
   close_breaker();
   run_for(25s);
   ASSERT_EQ(get_closings().size(), 1);
-  EXPECT_FALSE(find_outage(get_state().log, get_closings()[0].record).is_timed());
+  EXPECT_FALSE(find_outage(get_state(), get_closings()[0].record).is_timed());
 }
 
 TEST_F(ClosingLog, TrimKeepsTheOpeningOfARetainedClosingAndLogsNeitherAgain) {
@@ -77,7 +77,7 @@ TEST_F(ClosingLog, TrimKeepsTheOpeningOfARetainedClosingAndLogsNeitherAgain) {
   deliver_records({record});
   run_for(1s);
   trim_logs();
-  EXPECT_EQ(find_outage(get_state().log, get_closings().at(0).record).get_duration_s(), 75);
+  EXPECT_EQ(find_outage(get_state(), get_closings().at(0).record).get_duration_s(), 75);
   run_for(60s);
   trim_logs();
   deliver_records({record});

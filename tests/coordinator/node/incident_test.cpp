@@ -149,7 +149,7 @@ TEST_F(IncidentRecording, TrimMarksTheIncidentsWhoseOpeningsItCannotKeep) {
     stored::LogBatch batch;
     batch.set_committed_ns(to_nanoseconds(now.grid));
     *batch.mutable_checkpoint() = state.log.make_checkpoint(
-        state.log.count_batches_before(now.grid), [](const auto&) { return false; });
+        state.log.select_trim(now.grid, {}, [](const auto&) { return false; }));
     if (max_entry_count) {
       retain_incident_openings(state, *max_entry_count, *batch.mutable_checkpoint());
     }

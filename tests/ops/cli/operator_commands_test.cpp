@@ -188,6 +188,18 @@ TEST_F(OperatorCommands, ClosingsShowTheOutageAndAreArchived) {
   EXPECT_EQ(cluster.read_json("/closings")["total_count"], 0);
 }
 
+TEST_F(OperatorCommands, ArchiveTrimsThroughALeaderThatRejectsTheKeyForClosings) {
+  run_zomara("tag F002");
+  cluster.advance_time(70s);
+  intercept_request = [](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (request.body.find("should_trim_closings") == std::string::npos) {
+      return std::nullopt;
+    }
+    return HttpResponse{400, R"({"message": "unknown key \"should_trim_closings\""})"};
+  };
+  EXPECT_THAT(run_zomara("archive archive.json --keep-days 0"), HasSubstr("Trimmed the store."));
+}
+
 TEST_F(OperatorCommands, ArchiveMissesNoEntryWhileAnotherOneTrims) {
   int trimmed_count = 0;
   intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {
