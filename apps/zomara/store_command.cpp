@@ -73,7 +73,7 @@ void install_store_command(CLI::App& app, int& exit_code) {
   CLI::App* start = add_command("start-without", "Let a cold start proceed without lost members");
   start->add_option("INDEX", arguments->lost_members, "Each lost member's index")->required();
   start->add_flag("--accept-data-loss", arguments->accepts_data_loss,
-                  "Proceed even if a majority of the members is lost");
+                  "Proceed even if confirmed writes may be lost");
   start->callback([arguments] {
     const NodeConfig config = arguments->load_config();
     start_store_without(config, arguments->lost_members, arguments->accepts_data_loss);

@@ -20,3 +20,5 @@ case remains; `start-without` requires the other disks to be intact.
 
 **Tests.** `RecoveryRealTime.FailedFounderOutranksNoWriteThatFollowsAnOmittedFoundersReturn`,
 `MembershipRules.FounderThatOmitsAMemberNeedsThePromisesOfAMajority`.
+
+The remaining limit was later ended: see [histories-by-evidence.md](histories-by-evidence.md).

@@ -24,3 +24,5 @@ disk from before its omission are two old disks, a majority of three, and can st
 `MembershipRules.NoMemberJoinsALeaderOfAMinorityThatALogSupersedes`,
 `MembershipRules.EmptyDiskGivesAFounderNoMajorityWhileAnotherDiskIsUnknown`,
 `FiveMembersRealTime.LearnerComparesItsCopyWithNoOmittedFounder`.
+
+The remaining limit was later ended: see [histories-by-evidence.md](histories-by-evidence.md).

@@ -20,3 +20,5 @@ removed members too.
 looks like one that lagged.
 
 **Tests.** `RecoveryRealTime.TwoDisksOfFiveMembersStartThreeMembersOnlyWithALossMark`.
+
+The remaining limit was later ended: see [histories-by-evidence.md](histories-by-evidence.md).

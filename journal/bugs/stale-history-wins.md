@@ -17,3 +17,5 @@ time between the operator's two commands.
 
 **Tests.** `MembershipRules.LaterFoundingOutranksAnyNumberOfEarlierOnesByAnAbsentMember`,
 `MembershipRules.RestoreOutranksOnlyClustersFoundedBeforeIt`.
+
+The remaining limit was later ended: see [histories-by-evidence.md](histories-by-evidence.md).

@@ -4,7 +4,9 @@
 
 #include <array>
 #include <cstring>
+#include <random>
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "common/core/error.hpp"
@@ -25,6 +27,8 @@ constexpr std::string_view directory_prefix = "etcd-";
 constexpr std::array<std::string_view, 4> content_names{"empty", "bootstrap", "replica",
                                                         "restored"};
 
+constexpr std::string_view established_key = "established_foundings";
+constexpr std::string_view pending_key = "pending_foundings";
 constexpr std::string_view checksum_prefix = "checksum = ";
 
 std::string append_checksum(const std::string& text) {
@@ -59,7 +63,25 @@ std::int64_t find_newest_generation(const fs::path& directory) {
   return generation;
 }
 
+FoundingIds read_ids(const TomlTable& table, std::string_view key) {
+  FoundingIds ids;
+  for (const std::string& text : table.get_strings(key)) {
+    ids.insert(std::strtoull(text.c_str(), nullptr, 10));
+  }
+  return ids;
+}
+
+std::string format_ids(std::string_view key, const FoundingIds& ids) {
+  return ids.empty() ? fmt::format("{} = []\n", key)
+                     : fmt::format("{} = [\"{}\"]\n", key, fmt::join(ids, "\", \""));
+}
+
 }  // namespace
+
+std::uint64_t draw_random_id() {
+  std::random_device source;
+  return std::uniform_int_distribution<std::uint64_t>(1, INT64_MAX)(source);
+}
 
 std::string_view to_string(DiskContent content) { return content_names.at(to_index(content)); }
 
@@ -91,11 +113,16 @@ MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(dire
               table.get_boolean("has_unmarked_loss", false),
               static_cast<std::uint32_t>(table.get_integer("member_count", {}, 0)),
               static_cast<std::uint64_t>(table.get_integer("promised_term", {}, 0))};
+    state_.restore_id = static_cast<std::uint64_t>(table.get_integer("restore_id", {}, 0));
+    if (table.contains(established_key)) {
+      state_.history = {read_ids(table, established_key), read_ids(table, pending_key)};
+    }
   } catch (const InputError& error) {
     if (version != format_version) {
       throw;
     }
     spdlog::error("{}; the disk counts as empty", error.what());
+    state_ = {};
     generation_ = find_newest_generation(directory_);  // It stays until it is replaced.
   }
 }
@@ -116,13 +143,17 @@ fs::path MemberDisk::get_directory(std::int64_t generation) const {
 }
 
 void MemberDisk::save_state(std::int64_t generation, const DiskState& state) {
-  write_durable_file(directory_ / state_file_name,
-                     append_checksum(fmt::format(
-                         "format_version = {}\ngeneration = {}\ncontent = \"{}\"\n"
-                         "restore_term = {}\nhas_unmarked_loss = {}\n"
-                         "member_count = {}\npromised_term = {}\n",
-                         format_version, generation, to_string(state.content), state.restore_term,
-                         state.has_unmarked_loss, state.member_count, state.promised_term)));
+  std::string text = fmt::format(
+      "format_version = {}\ngeneration = {}\ncontent = \"{}\"\n"
+      "restore_term = {}\nhas_unmarked_loss = {}\n"
+      "member_count = {}\npromised_term = {}\nrestore_id = {}\n",
+      format_version, generation, to_string(state.content), state.restore_term,
+      state.has_unmarked_loss, state.member_count, state.promised_term, state.restore_id);
+  if (state.history) {
+    text += format_ids(established_key, state.history->established) +
+            format_ids(pending_key, state.history->pending);
+  }
+  write_durable_file(directory_ / state_file_name, append_checksum(text));
   generation_ = generation;
   state_ = state;
 }

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+#include <set>
 #include <string_view>
 
 namespace zomara {
@@ -16,10 +18,30 @@ enum class DiskContent : std::uint8_t {
 
 std::string_view to_string(DiskContent content);
 
+/// Random ids of the foundings that did not simply continue every member's log: a restore, or a
+/// start without a member. Raft terms do not order the histories that these begin.
+using FoundingIds = std::set<std::uint64_t>;
+
+/// The foundings that a replica continues or has knowingly replaced.
+struct DiskHistory {
+  FoundingIds established;
+  /// No other member is known to have joined since these, so they have confirmed no write.
+  FoundingIds pending;
+
+  FoundingIds list_all() const {
+    FoundingIds ids = established;
+    ids.insert(pending.begin(), pending.end());
+    return ids;
+  }
+};
+
+/// Returns a positive random number that fits in a TOML integer.
+std::uint64_t draw_random_id();
+
 /// The meaning of a member's etcd directory.
 struct DiskState {
   DiskContent content = DiskContent::empty;
-  /// For `restored`: a log of this term or a later one is newer than the restore. 0 if unknown.
+  /// For `restored` by an earlier build: a log of this term or a later one supersedes the restore.
   std::uint64_t restore_term = 0;
   /// An operator accepted the loss of writes, and the replica may not hold `loss_mark_key` yet.
   bool has_unmarked_loss = false;
@@ -27,6 +49,10 @@ struct DiskState {
   std::uint32_t member_count = 0;
   /// Another member may have founded a cluster in this term, so no earlier leader may be joined.
   std::uint64_t promised_term = 0;
+  /// Empty if an earlier build wrote the replica, or led the cluster when this member joined it.
+  std::optional<DiskHistory> history;
+  /// For `restored`: its id, which is in `history->pending`.
+  std::uint64_t restore_id = 0;
 };
 
 /// A store member's data directory: the file member.toml and the etcd directory that it names.

@@ -86,8 +86,9 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
                    const StartDecision& decision, std::uint64_t expected_digest) {
   DiskState state = member.disk.get_state();
   state.has_unmarked_loss |= decision.accepts_data_loss;
+  state.history = decision.history;
   // Once sealed, this log outranks the lost ones, even if the member crashes before the mark.
-  member.disk.set_state(state);
+  member.save_disk_state(state);
   if (tail) {
     correct_applied_index(member.disk.get_replica_directory());
     seal_raft_log(*tail, decision.term);
@@ -102,14 +103,20 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
     verify_served_data(member, revision, expected_digest);
   }
   if (state.has_unmarked_loss) {
-    write_loss_mark(member, fmt::format("{}/{}", decision.term, get_clock_term()));
+    write_loss_mark(member, fmt::format("{}/{}", decision.term, draw_random_id()));
   }
   update_peer_url(member);
+  DiskState founded = member.make_replica_state(decision.history);
+  // Until another member has joined, the restore must still outrank the logs of absent ones.
+  if (decision.history.pending.contains(state.restore_id)) {
+    founded.content = DiskContent::restored;
+    founded.restore_id = state.restore_id;
+  }
   if (tail) {
-    member.disk.set_state(member.make_replica_state());
+    member.save_disk_state(founded);
     spdlog::info("cold start from term {}, index {}", tail->last_term, tail->last_index);
   } else {
-    member.disk.commit_replacement(member.make_replica_state());
+    member.commit_replacement(founded);
     spdlog::info("created an empty store");
   }
 }

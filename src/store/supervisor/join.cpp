@@ -5,6 +5,7 @@
 #include "common/core/error.hpp"
 #include "common/runtime/daemon.hpp"
 #include "store/etcd/value_checksum.hpp"
+#include "store/supervisor/history_rules.hpp"
 #include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/replica_replay.hpp"
 #include "store/supervisor/verification.hpp"
@@ -54,9 +55,22 @@ class Join {
       throw;
     }
     verify_copy();
-    member_.disk.commit_replacement(member_.make_replica_state());
+    member_.commit_replacement(member_.make_replica_state(query_leader_history()));
     promote_learner(member_id);
     spdlog::info("joined through store:{}, caught up to index {}", leader_index_, target_index);
+  }
+
+  /// The leader's history cannot change while it leads, so this is that of the copy.
+  std::optional<DiskHistory> query_leader_history() {
+    std::optional<MemberStatus> leader;
+    wait_until("reading the leader's history", promotion_timeout, [&] {
+      leader = member_.supervisors
+                   .call_target(leader_index_, member_status_method, {}, leader_call_timeout)
+                   .response;
+      return leader && leader->is_leader();
+    });
+    const std::optional<DiskHistory> history = decode_history(*leader);
+    return history ? std::optional(DiskHistory{history->list_all()}) : std::nullopt;
   }
 
   /// etcd permits one learner, so a member that cannot join must not keep others out.

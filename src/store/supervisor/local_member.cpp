@@ -36,7 +36,19 @@ LocalMember::LocalMember(const NodeConfig& node_config)
       status_server(config),
       supervisors(config, StorePort::supervisor),
       remote_etcd(config, StorePort::membership),
-      local_etcd(config, etcd_client_socket) {}
+      local_etcd(config, etcd_client_socket) {
+  status_server.set_disk_state(disk.get_state());
+}
+
+void LocalMember::save_disk_state(const DiskState& state) {
+  disk.set_state(state);
+  status_server.set_disk_state(state);
+}
+
+void LocalMember::commit_replacement(const DiskState& state) {
+  disk.commit_replacement(state);
+  status_server.set_disk_state(state);
+}
 
 void LocalMember::start_etcd(const Arguments& identity_flags, const std::string& mode_flag) {
   etcd_process.reset();
@@ -76,8 +88,10 @@ void LocalMember::wait_until(std::string_view goal, Duration timeout,
 }
 
 etcd::StatusResponse LocalMember::query_etcd_status() {
-  return local_etcd.call_target(0, etcd::status_method, {}, member_status_timeout)
-      .response.value_or(etcd::StatusResponse());
+  const auto status =
+      local_etcd.call_target(0, etcd::status_method, {}, member_status_timeout).response;
+  etcd_term = status ? status->term() : etcd_term;
+  return status.value_or(etcd::StatusResponse());
 }
 
 void LocalMember::clear_space_alarm(const etcd::StatusResponse& status) {
@@ -97,9 +111,13 @@ void LocalMember::clear_space_alarm(const etcd::StatusResponse& status) {
 }
 
 ClusterView LocalMember::query_supervisors() {
-  return omit_starting_lost_members(
-      {supervisors.call_all_targets(member_status_method, {}, member_status_timeout),
-       status_server.get_lost_members(), get_clock_term()});
+  ClusterView view{
+      .members = supervisors.call_all_targets(member_status_method, {}, member_status_timeout),
+      .founding_id = draw_random_id()};
+  const MemberQuery declaration = status_server.get_declaration();
+  view.lost_members = {declaration.lost_members().begin(), declaration.lost_members().end()};
+  view.accepts_data_loss = declaration.accepts_data_loss();
+  return omit_starting_lost_members(std::move(view));
 }
 
 StoreContent LocalMember::verify_content(

@@ -46,9 +46,15 @@ struct LocalMember {
   std::uint32_t get_index() const { return config.self.id.index; }
 
   /// Returns the state of a disk that holds the running cluster's data.
-  DiskState make_replica_state() const {
-    return {.content = DiskContent::replica, .member_count = config.server_counts.store_count};
+  DiskState make_replica_state(std::optional<DiskHistory> history) const {
+    return {.content = DiskContent::replica,
+            .member_count = config.server_counts.store_count,
+            .history = std::move(history)};
   }
+
+  /// As the functions of `disk`. They also publish the state.
+  void save_disk_state(const DiskState& state);
+  void commit_replacement(const DiskState& state);
 
   /// Kills a running etcd first.
   void start_etcd(const Arguments& identity_flags, const std::string& mode_flag);
@@ -84,7 +90,9 @@ struct LocalMember {
   RpcClient remote_etcd;
   RpcClient local_etcd;
   std::optional<ChildProcess> etcd_process;
-  bool has_omitted_members = false;  ///< As in `MemberStatus`.
+  bool has_omitted_members = false;             ///< As in `MemberStatus`.
+  std::vector<std::uint64_t> witness_boot_ids;  ///< As in `MemberStatus`.
+  std::uint64_t etcd_term = 0;  ///< In the running etcd's last response to `query_etcd_status`.
   bool has_unchecked_values = false;
   /// The running etcd had a checksum for each value up to this revision.
   std::int64_t checked_revision = 0;

@@ -15,7 +15,6 @@
 #include "store/etcd/methods.hpp"
 #include "store/etcd/transaction_codec.hpp"
 #include "store/supervisor/etcd_command.hpp"
-#include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/replica_replay.hpp"
 #include "store/supervisor/status_server.hpp"
 
@@ -25,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
+constexpr std::size_t max_member_count = 5;
 constexpr Duration call_timeout = 2s;
 /// A declaration of lost members must be repeated within 3 s.
 constexpr Duration commit_timeout = 1s;
@@ -103,7 +103,41 @@ std::string describe_cluster(const ClusterView& view) {
   for (std::size_t index = 0; index < view.members.size(); ++index) {
     description += fmt::format("store:{}  {}\n", index, describe_member(view.members[index]));
   }
+  std::set<std::string> reasons;
+  for (const std::optional<MemberStatus>& member : view.members) {
+    if (member && !member->wait_reason().empty() && reasons.insert(member->wait_reason()).second) {
+      description += fmt::format("Waiting: {}\n", member->wait_reason());
+    }
+  }
   return description;
+}
+
+/// Throws `InputError` unless `query` may be sent to the members of `view`.
+void check_declaration(const MemberQuery& query, const ClusterView& view) {
+  // A member reports the count before a renewal only while it is stopped and has read its disk.
+  const std::size_t index_count = query.accepts_data_loss()
+                                      ? max_member_count
+                                      : view.members.size() + count_removed_members(view);
+  for (const std::uint32_t index : query.lost_members()) {
+    if (index >= index_count) {
+      throw InputError("member index must be 0 to {}, got {}", index_count - 1, index);
+    }
+  }
+  if (query.accepts_data_loss()) {
+    return;
+  }
+  if (is_majority_of_disks(query.lost_members_size(), view)) {
+    throw InputError(
+        "without {} of {} members{}, confirmed writes may be lost; add --accept-data-loss to "
+        "proceed",
+        query.lost_members_size(), index_count,
+        count_removed_members(view) > 0 ? " after a renewal" : "");
+  }
+  for (const std::optional<MemberStatus>& member : view.members) {
+    if (member && member->has_history_conflict()) {
+      throw InputError("{}", member->wait_reason());
+    }
+  }
 }
 
 ClusterView query_cluster(const NodeConfig& config) {
@@ -186,33 +220,27 @@ void restore_store(const NodeConfig& config, const fs::path& backup_path) {
   } catch (const DamagedData& error) {
     throw InputError("{}: {}", backup_path.string(), error.what());
   }
-  const RaftLogTail tail = read_raft_log_tail(disk.get_replica_directory()).value_or(RaftLogTail{});
-  disk.commit_replacement({DiskContent::restored, std::max(get_clock_term(), tail.term + 1)});
+  // The restore is later than every founding that this disk has recorded.
+  const std::uint64_t restore_id = draw_random_id();
+  DiskHistory history = disk.get_state().history.value_or(DiskHistory());
+  history.pending.insert(restore_id);
+  disk.commit_replacement(
+      {.content = DiskContent::restored, .history = std::move(history), .restore_id = restore_id});
 }
 
 void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>& lost_members,
                          bool accepts_data_loss) {
   RpcClient supervisors(config, StorePort::supervisor);
-  const std::size_t member_count = supervisors.get_target_count();
   MemberQuery query;
-  for (const std::uint32_t index : lost_members) {
-    if (index >= member_count) {
-      throw InputError("member index must be 0 to {}, got {}", member_count - 1, index);
-    }
-    query.add_lost_members(index);
-  }
+  query.mutable_lost_members()->Add(lost_members.begin(), lost_members.end());
+  query.set_accepts_data_loss(accepts_data_loss);
   RpcClient members(config, StorePort::membership);
   ClusterView view;
   for (const auto deadline = Clock::now() + start_timeout; Clock::now() < deadline;) {
     // Members act on a query that names lost members, so the first one names none.
     view.members =
         supervisors.call_all_targets(member_status_method, MemberQuery(), member_status_timeout);
-    if (!accepts_data_loss && is_majority_of_disks(lost_members.size(), view)) {
-      throw InputError(
-          "without {} of {} members and any that a renewal removed, confirmed writes may be lost; "
-          "add --accept-data-loss to proceed",
-          lost_members.size(), member_count);
-    }
+    check_declaration(query, view);
     view.members = supervisors.call_all_targets(member_status_method, query, member_status_timeout);
     // A leader that has lost its quorum keeps its role briefly, or longer beside a blocked disk.
     if (const auto index = find_leading_member(view);

@@ -1,21 +1,20 @@
 #include "store/supervisor/membership_rules.hpp"
 
 #include <algorithm>
-#include <chrono>
 #include <functional>
 #include <tuple>
 #include <utility>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "store/etcd/endpoints.hpp"
-#include "store/etcd/member_disk.hpp"
+#include "store/supervisor/history_rules.hpp"
 
 namespace zomara {
 namespace {
 
-/// More than the elections that an absent member may have seen.
-constexpr std::uint64_t absent_member_term_step = 1'000'000;
+/// Exceeds the steps of an absent member's foundings without a majority.
+constexpr std::uint64_t majority_term_step = 10'000 * absent_member_term_step;
 
 /// A first start writes about 10 entries before a majority has joined and clients are admitted.
 constexpr std::uint64_t max_first_start_index = 100;
@@ -62,7 +61,7 @@ bool is_superseded(const ClusterView& view, const MemberStatus& voter) {
     return member.is_serving() && member.term() == voter.term();
   };
   const auto is_later = [&](const MemberStatus& member) {
-    return std::max(member.term(), member.restore_term()) > voter.term();
+    return is_later_than_voter(member, voter);
   };
   return count_members(view, serves_in_term) < get_majority(view.members.size()) &&
          count_members(view, is_later) > 0;
@@ -116,13 +115,6 @@ std::optional<std::uint32_t> find_sole_holder(const ClusterView& view) {
              : std::nullopt;
 }
 
-/// Returns how many members `zomara init --renew` has removed since the newest log was written.
-std::size_t count_removed_members(const ClusterView& view) {
-  const auto founder = find_founder(view);
-  const std::size_t previous_count = founder ? view.members[*founder]->member_count() : 0;
-  return previous_count - std::min(previous_count, view.members.size());
-}
-
 bool has_lost_majority(const ClusterView& view) {
   return is_majority_of_disks(list_lost_disks(view).size(), view);
 }
@@ -170,20 +162,17 @@ std::optional<std::uint32_t> find_contradicting_member(const ClusterView& view,
   return index && get_key(*view.members[*index]).first ? index : std::nullopt;
 }
 
-/// A restore that a later cluster used, or omitted, must not replace that cluster's writes.
-ClusterView discard_superseded_restores(ClusterView view) {
-  for (std::optional<MemberStatus>& member : view.members) {
-    const auto is_later = [&](const MemberStatus& other) {
-      return other.restore_term() > member->restore_term() ||
-             (other.disk_content() == to_index(DiskContent::replica) &&
-              other.last_term() >= member->restore_term());
-    };
-    if (member && member->restore_term() != 0 && count_members(view, is_later) > 0) {
-      member->set_disk_content(to_index(DiskContent::empty));
-      member->clear_restore_term();
-    }
+/// A removed member has the index `view.members.size()` or a higher one.
+std::string describe_removal(const ClusterView& view) {
+  std::set<std::uint32_t> indexes = list_lost_disks(view);
+  for (std::size_t offset = 0; offset < count_removed_members(view); ++offset) {
+    indexes.insert(view.members.size() + offset);
   }
-  return view;
+  return fmt::format(
+      "{} members were removed, and the other disks cannot show that they hold every confirmed "
+      "write; start the previous members again, or run `zomara store start-without {} "
+      "--accept-data-loss`",
+      count_removed_members(view), fmt::join(indexes, " "));
 }
 
 std::optional<std::string> find_disk_problem(const ClusterView& view) {
@@ -194,9 +183,11 @@ std::optional<std::string> find_disk_problem(const ClusterView& view) {
   if (restored_count == 1) {
     return std::nullopt;
   }
-  const auto unusable = find_best_member(view, std::mem_fn(&MemberStatus::restore_term));
-  if (unusable && view.members[*unusable]->restore_term() != 0 &&
-      !view.lost_members.contains(*unusable)) {
+  const auto has_restore = [](const MemberStatus& member) {
+    return member.restore_id() != 0 || member.restore_term() != 0;
+  };
+  const auto unusable = find_best_member(view, has_restore);
+  if (unusable && has_restore(*view.members[*unusable]) && !view.lost_members.contains(*unusable)) {
     return fmt::format(
         "store:{0} holds a restored backup, but its disk is damaged or full; free space there, "
         "restore on another host, or cancel the restore with `zomara store start-without {0}`",
@@ -205,14 +196,11 @@ std::optional<std::string> find_disk_problem(const ClusterView& view) {
   if (count_disks(view, DiskContent::replica) + count_disks(view, DiskContent::bootstrap) == 0) {
     return "no member has data; run `zomara store restore`";
   }
-  if (has_lost_majority(view) && !std::ranges::includes(view.lost_members, list_lost_disks(view))) {
-    if (const std::size_t count = count_removed_members(view); count > 0) {
-      return fmt::format(
-          "{} members were removed and another disk is empty, damaged or lost, so confirmed writes "
-          "may be missing; start the previous members again, or accept the loss with `zomara store "
-          "start-without`",
-          count);
-    }
+  const bool is_loss_declared = std::ranges::includes(view.lost_members, list_lost_disks(view));
+  if (count_removed_members(view) > 0 && !(is_loss_declared && view.accepts_data_loss)) {
+    return describe_removal(view);
+  }
+  if (has_lost_majority(view) && !is_loss_declared) {
     return "a majority of the disks is empty, damaged or lost, so confirmed writes may be missing; "
            "run "
            "`zomara store start-without` or `zomara store restore`";
@@ -227,10 +215,15 @@ std::optional<std::string> find_disk_problem(const ClusterView& view) {
 }
 
 /// A founder that does not serve yet may have been omitted since. A later cluster's writes are on a
-/// majority, which could consist of the lost disks and of members whose term is unknown. Returns
-/// one of those members.
+/// majority, which could consist of the lost disks, of members whose term is unknown, and of
+/// members that have restarted since the founding, perhaps with an old disk. Returns a member whose
+/// term is unknown.
 std::optional<std::uint32_t> find_possible_successor(const ClusterView& view,
                                                      const MemberStatus& leader) {
+  const auto has_restarted = [&](const MemberStatus& member) {
+    return !leader.witness_boot_ids().empty() &&
+           std::ranges::count(leader.witness_boot_ids(), member.boot_id()) == 0;
+  };
   std::optional<std::uint32_t> successor;
   std::size_t unknown_count = 0;
   for (std::uint32_t index = 0; index < view.members.size(); ++index) {
@@ -238,7 +231,9 @@ std::optional<std::uint32_t> find_possible_successor(const ClusterView& view,
     if (!member || (member->phase() == MemberStatus::STARTING && member->term() == 0)) {
       ++unknown_count;
       successor = view.lost_members.contains(index) ? successor : index;
-    } else if (is_stopped(*member) && member->disk_content() <= to_index(DiskContent::bootstrap)) {
+    } else if (has_restarted(*member) ||
+               (is_stopped(*member) &&
+                member->disk_content() <= to_index(DiskContent::bootstrap))) {
       ++unknown_count;
     }
   }
@@ -249,31 +244,72 @@ std::optional<std::uint32_t> find_possible_successor(const ClusterView& view,
   return successor;
 }
 
-StartDecision plan_founding(const ClusterView& view) {
+StartDecision plan_join(std::uint32_t self_index, std::uint32_t leader_index,
+                        const ClusterView& view) {
+  const MemberStatus& leader = *view.members[leader_index];
+  if (const auto index = find_possible_successor(view, leader)) {
+    return {.wait_reason = fmt::format("store:{0} may hold later writes than the leader; if it is "
+                                       "lost, run `zomara store start-without {0}`",
+                                       *index)};
+  }
+  if (!view.members[self_index]) {
+    return {.wait_reason = "this member's own term, which may exceed the leader's, is unread"};
+  }
+  if (holds_other_history(*view.members[self_index], leader) &&
+      !(view.accepts_data_loss && view.lost_members.contains(self_index))) {
+    return {.wait_reason = fmt::format(
+                "store:{0} and the serving members hold different histories, and the disks do not "
+                "show which is newer; to discard the data of store:{0}, run `zomara store "
+                "start-without {0} --accept-data-loss`; to keep it, restart every member",
+                self_index),
+            .has_history_conflict = true};
+  }
+  return {.action = StartDecision::Action::join, .leader_index = leader_index};
+}
+
+/// The new history has seen, and so replaces, that of every member in `view`.
+DiskHistory plan_history(const ClusterView& view, const MemberStatus& founder) {
+  DiskHistory history = decode_history(founder).value_or(DiskHistory());
+  FoundingIds ids = list_all_foundings(view);
+  if (!view.lost_members.empty() || ids != history.list_all()) {
+    ids.insert(view.founding_id);
+  }
+  std::erase_if(ids, [&](std::uint64_t id) { return history.established.contains(id); });
+  history.pending = std::move(ids);
+  return history;
+}
+
+StartDecision plan_founding(const ClusterView& current, const HistorySelection& selection,
+                            std::uint32_t founder) {
+  const ClusterView& view = selection.view;
   std::uint64_t term = 0;
-  for (const std::optional<MemberStatus>& member : view.members) {
+  for (const std::optional<MemberStatus>& member : current.members) {
     term = member ? std::max({term, member->term() + 1, member->restore_term()}) : term;
   }
-  const bool is_restore = count_disks(view, DiskContent::restored) > 0;
-  // The new log must outrank logs that the founder cannot see, and whose terms it cannot bound.
-  if (is_restore || !view.lost_members.empty()) {
-    term = view.clock_term > term ? view.clock_term : term + absent_member_term_step;
+  if (!view.lost_members.empty()) {
+    // The random part keeps apart the terms of founders that cannot see each other.
+    term += (has_lost_majority(view) ? absent_member_term_step : majority_term_step) +
+            view.founding_id % absent_member_term_step;
   }
   return {.action = StartDecision::Action::found,
           .term = term,
-          .accepts_data_loss = is_restore || has_lost_majority(view) || find_sole_holder(view),
-          .omits_members = !view.lost_members.empty()};
+          .accepts_data_loss = count_disks(view, DiskContent::restored) > 0 ||
+                               has_lost_majority(view) || find_sole_holder(view) ||
+                               selection.discards_writes,
+          .omits_members = !view.lost_members.empty(),
+          .history = plan_history(current, *view.members[founder])};
 }
 
 }  // namespace
 
 bool is_majority_of_disks(std::size_t lost_count, const ClusterView& view) {
-  const std::size_t removed_count = count_removed_members(view);
-  return lost_count + removed_count >= get_majority(view.members.size() + removed_count);
+  return count_removed_members(view) > 0 || lost_count >= get_majority(view.members.size());
 }
 
-std::uint64_t get_clock_term() {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+std::size_t count_removed_members(const ClusterView& view) {
+  const auto founder = find_founder(view);
+  const std::size_t previous_count = founder ? view.members[*founder]->member_count() : 0;
+  return previous_count - std::min(previous_count, view.members.size());
 }
 
 ClusterView omit_starting_lost_members(ClusterView view) {
@@ -287,26 +323,17 @@ ClusterView omit_starting_lost_members(ClusterView view) {
 }
 
 std::optional<std::uint32_t> find_leading_member(const ClusterView& view) {
-  const auto index = find_best_member(view, [](const MemberStatus& member) {
-    return std::pair(member.is_leader(), member.term());
-  });
-  return index && view.members[*index]->is_leader() && !is_superseded(view, *view.members[*index])
-             ? index
-             : std::nullopt;
+  const auto get_key = [&](const MemberStatus& member) {
+    return std::pair(member.is_leader() && !is_superseded(view, member), member.term());
+  };
+  const auto index = find_best_member(view, get_key);
+  return index && get_key(*view.members[*index]).first ? index : std::nullopt;
 }
 
 StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous,
                            const ClusterView& current) {
   if (const auto leader_index = find_leading_member(current)) {
-    if (const auto index = find_possible_successor(current, *current.members[*leader_index])) {
-      return {.wait_reason = fmt::format("store:{0} may hold later writes than the leader; if it "
-                                         "is lost, run `zomara store start-without {0}`",
-                                         *index)};
-    }
-    if (!current.members[self_index]) {
-      return {.wait_reason = "this member's own term, which may exceed the leader's, is unread"};
-    }
-    return {.action = StartDecision::Action::join, .leader_index = *leader_index};
+    return plan_join(self_index, *leader_index, current);
   }
   if (const auto index = find_awaited_member(current)) {
     return {.wait_reason =
@@ -317,7 +344,12 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
   if (!were_all_stopped_together(previous, current)) {
     return {.wait_reason = "there is no leader, and another member is starting or stopping"};
   }
-  const ClusterView view = discard_superseded_restores(current);
+  const HistorySelection selection = select_history(current);
+  if (!selection.conflict.empty()) {
+    return {
+        .wait_reason = selection.conflict, .has_disk_problem = true, .has_history_conflict = true};
+  }
+  const ClusterView& view = selection.view;
   if (const auto problem = find_disk_problem(view)) {
     return {.wait_reason = *problem, .has_disk_problem = true};
   }
@@ -333,7 +365,7 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
     return {.wait_reason = fmt::format("store:{} has the most complete log", founder)};
   }
   return other ? StartDecision{.action = StartDecision::Action::report_damage}
-               : plan_founding(view);
+               : plan_founding(current, selection, founder);
 }
 
 std::uint64_t find_promised_term(const ClusterView& view) {

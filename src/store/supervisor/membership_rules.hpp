@@ -6,19 +6,17 @@
 #include <string>
 #include <vector>
 
+#include "store/etcd/member_disk.hpp"
 #include "store/supervisor/supervisor.pb.h"
 
 namespace zomara {
-
-/// Returns the wall-clock time in microseconds. As a Raft term, it orders clusters whose founders
-/// could not see each other's logs.
-std::uint64_t get_clock_term();
 
 /// One round of answers from the supervisors of all members, the caller's own included.
 struct ClusterView {
   std::vector<std::optional<MemberStatus>> members;  ///< Empty for a member that did not answer.
   std::set<std::uint32_t> lost_members;              ///< As declared by an operator.
-  std::uint64_t clock_term = 0;                      ///< `get_clock_term()` during the round.
+  std::uint64_t founding_id = 0;   ///< A random one, for a founding that follows this round.
+  bool accepts_data_loss = false;  ///< As declared with `lost_members`.
 };
 
 /// Treats a lost member as absent while it starts, which lasts for ever on a blocked disk.
@@ -38,7 +36,9 @@ struct StartDecision {
   bool accepts_data_loss = false;  ///< The founder may lack confirmed writes.
   bool omits_members = false;
   std::string wait_reason;
-  bool has_disk_problem = false;  ///< All are stopped, and none may found a cluster.
+  bool has_disk_problem = false;      ///< All are stopped, and none may found a cluster.
+  bool has_history_conflict = false;  ///< Only an operator can choose the data to discard.
+  DiskHistory history;                ///< Of the cluster that it founds.
 };
 
 /// `previous` is the round before `current`. A member founds a cluster only if the two rounds show
@@ -59,7 +59,7 @@ bool has_required_promises(const ClusterView& view, std::uint64_t term);
 bool is_cold_start_pending(const ClusterView& view);
 
 /// Returns the member that claims to lead in the newest term. Unless a majority serves, it must not
-/// precede any member's term: a founder that was cut off and omitted remains a leader.
+/// precede any member's term or history: a founder that was cut off and omitted remains a leader.
 std::optional<std::uint32_t> find_leading_member(const ClusterView& view);
 
 /// True if a member with an index below `self_index` answers and does not vote yet.
@@ -73,8 +73,12 @@ inline bool has_leader_of_term(const std::optional<MemberStatus>& member, std::u
 bool has_serving_member(const ClusterView& view, std::uint64_t min_term = 0);
 bool has_serving_majority(const ClusterView& view);
 
-/// A confirmed write is on a majority of the disks, so it survives the loss of any minority. The
-/// disks of members that a renewal removed are added to `lost_count`.
+/// Returns how many members `zomara init --renew` has removed since the newest log was written.
+std::size_t count_removed_members(const ClusterView& view);
+
+/// A confirmed write is on a majority of the disks, so it survives the loss of any minority. After
+/// a renewal has removed two of five members, one old disk completes a majority, and it looks like
+/// one that lagged. So the result is then true for any `lost_count`.
 bool is_majority_of_disks(std::size_t lost_count, const ClusterView& view);
 
 }  // namespace zomara

@@ -10,6 +10,7 @@
 #include "common/core/error.hpp"
 #include "common/input/files.hpp"
 #include "store/etcd/byte_buffer.hpp"
+#include "store/supervisor/history_rules.hpp"
 #include "store/supervisor/member_network.hpp"
 
 namespace zomara {
@@ -54,6 +55,7 @@ std::shared_ptr<grpc::ServerCredentials> make_credentials(const TlsFiles& tls) {
 class StatusServer::Implementation : public grpc::CallbackGenericService {
  public:
   explicit Implementation(const NodeConfig& config) {
+    common_fields_.set_boot_id(draw_random_id());
     grpc::ServerBuilder builder;
     builder.AddListeningPort(fmt::format("unix:{}", supervisor_socket),
                              make_credentials(get_required_tls(config)));
@@ -86,12 +88,18 @@ class StatusServer::Implementation : public grpc::CallbackGenericService {
     status_.set_term(term);
   }
 
-  std::set<std::uint32_t> get_lost_members() {
+  void set_disk_state(const DiskState& state) {
     const std::lock_guard lock(mutex_);
-    if (std::chrono::steady_clock::now() > lost_members_expiry_) {
-      lost_members_.clear();
+    common_fields_.set_restore_id(state.restore_id);
+    common_fields_.clear_history();
+    if (state.history) {
+      *common_fields_.mutable_history() = encode_history(*state.history);
     }
-    return lost_members_;
+  }
+
+  MemberQuery get_declaration() {
+    const std::lock_guard lock(mutex_);
+    return std::chrono::steady_clock::now() > lost_members_expiry_ ? MemberQuery() : declaration_;
   }
 
   bool take_verification_request() { return has_verification_request_.exchange(false); }
@@ -103,16 +111,19 @@ class StatusServer::Implementation : public grpc::CallbackGenericService {
     }
     const std::lock_guard lock(mutex_);
     if (!query.lost_members().empty()) {
-      lost_members_ = {query.lost_members().begin(), query.lost_members().end()};
+      declaration_ = query;
       lost_members_expiry_ = std::chrono::steady_clock::now() + lost_members_lifetime;
     }
-    return status_;
+    MemberStatus status = status_;
+    status.MergeFrom(common_fields_);
+    return status;
   }
 
   std::atomic<bool> has_verification_request_ = false;
   std::mutex mutex_;
   MemberStatus status_;
-  std::set<std::uint32_t> lost_members_;
+  MemberStatus common_fields_;
+  MemberQuery declaration_;
   MonotonicTime lost_members_expiry_;
   std::unique_ptr<grpc::Server> server_;
 };
@@ -130,8 +141,10 @@ bool StatusServer::take_verification_request() {
   return implementation_->take_verification_request();
 }
 
-std::set<std::uint32_t> StatusServer::get_lost_members() const {
-  return implementation_->get_lost_members();
+void StatusServer::set_disk_state(const DiskState& state) {
+  implementation_->set_disk_state(state);
 }
+
+MemberQuery StatusServer::get_declaration() const { return implementation_->get_declaration(); }
 
 }  // namespace zomara

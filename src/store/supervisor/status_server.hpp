@@ -2,9 +2,9 @@
 
 #include <cstdint>
 #include <memory>
-#include <set>
 
 #include "common/config/node_config.hpp"
+#include "store/etcd/member_disk.hpp"
 #include "store/etcd/rpc_client.hpp"
 #include "store/supervisor/supervisor.pb.h"
 
@@ -28,8 +28,12 @@ class StatusServer {
   /// Enters `STARTING`. The term stays, and is at least `min_term`.
   void set_starting(std::uint64_t min_term = 0);
 
-  /// Returns the members that an operator's command has declared lost in the last few seconds.
-  std::set<std::uint32_t> get_lost_members() const;
+  /// Sets the fields that every phase takes from the disk.
+  void set_disk_state(const DiskState& state);
+
+  /// Returns the query in which an operator has declared members lost in the last few seconds, or
+  /// an empty one.
+  MemberQuery get_declaration() const;
 
   /// Returns true if a member has asked for a verification of the data since the last call.
   bool take_verification_request();

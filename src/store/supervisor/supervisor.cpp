@@ -1,7 +1,5 @@
 #include "store/supervisor/supervisor.hpp"
 
-#include <random>
-
 #include <spdlog/spdlog.h>
 
 #include "common/runtime/daemon.hpp"
@@ -54,7 +52,7 @@ void promise_term(LocalMember& member, std::uint64_t term, MemberStatus& status)
   DiskState state = member.disk.get_state();
   state.promised_term = term;
   member.disk.prepare_replacement();  // A failed join may have filled the disk.
-  member.disk.set_state(state);
+  member.save_disk_state(state);
   status.set_promised_term(term);
   status.set_term(term);
   member.status_server.set_status(status);
@@ -83,7 +81,6 @@ StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged, Memb
                                       ClusterView& view) {
   auto retry_time = Clock::now() + damaged_retry_delay;
   const auto start_time = Clock::now();
-  std::string logged_reason;
   view = {};
   while (true) {
     const ClusterView previous = std::exchange(view, member.query_supervisors());
@@ -98,9 +95,13 @@ StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged, Memb
     } catch (const std::runtime_error& error) {
       decision.wait_reason = fmt::format("cannot save the founder's term: {}", error.what());
     }
-    if (Clock::now() > start_time + wait_warning_delay && decision.wait_reason != logged_reason) {
-      logged_reason = decision.wait_reason;
-      spdlog::warn("waiting: {}", logged_reason);
+    if ((Clock::now() > start_time + wait_warning_delay || decision.has_history_conflict ||
+         status.has_history_conflict()) &&
+        decision.wait_reason != status.wait_reason()) {
+      status.set_wait_reason(decision.wait_reason);
+      status.set_has_history_conflict(decision.has_history_conflict);
+      member.status_server.set_status(status);
+      spdlog::warn("waiting: {}", decision.wait_reason);
     }
     if (!decision.has_disk_problem) {
       retry_time = Clock::now() + damaged_retry_delay;
@@ -135,10 +136,9 @@ void add_committed_write(const RaftLog& log, MemberStatus& status) {
 /// Reads `disk`, and sets `tail` if that has a usable log.
 MemberStatus make_stopped_status(const MemberDisk& disk, bool has_failed,
                                  std::optional<RaftLogTail>& tail) {
-  std::random_device random_device;
   MemberStatus status;
   status.set_phase(MemberStatus::STOPPED);
-  status.set_stop_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
+  status.set_stop_id(draw_random_id());
   status.set_is_damaged(has_failed);
   if (disk.get_content() == DiskContent::restored) {
     status.set_restore_term(disk.get_state().restore_term);
@@ -169,17 +169,18 @@ MemberStatus make_stopped_status(const MemberDisk& disk, bool has_failed,
 /// `failure_count` is the number of consecutive failures to found a cluster.
 void become_voter(LocalMember& member, int& failure_count) {
   member.has_omitted_members = false;
-  // Joining a serving majority needs nothing from this member's disk, which takes time to read.
+  member.witness_boot_ids.clear();
+  // Joining a serving majority needs nothing from this member's log, which takes time to read.
   ClusterView view = member.query_supervisors();
-  if (const auto index = find_leading_member(view); index && has_serving_majority(view)) {
-    return join_cluster(member, *index);
+  if (const StartDecision decision = decide_start(member.get_index(), {}, view);
+      decision.action == StartDecision::Action::join && has_serving_majority(view)) {
+    return join_cluster(member, decision.leader_index);
   }
   const bool has_failed = failure_count >= max_founding_failure_count;
   std::optional<RaftLogTail> tail;
   MemberStatus status = make_stopped_status(member.disk, has_failed, tail);
   member.status_server.set_status(status);
   const StartDecision decision = wait_for_start_decision(member, has_failed, status, view);
-  member.has_omitted_members = decision.omits_members;
   if (decision.action == StartDecision::Action::wait) {
     --failure_count;
     throw MemberRestart("no other member can found a cluster, so this one tries again");
@@ -190,6 +191,12 @@ void become_voter(LocalMember& member, int& failure_count) {
   if (decision.action == StartDecision::Action::join) {
     member.status_server.set_starting(1);
     return join_cluster(member, decision.leader_index);
+  }
+  member.has_omitted_members = decision.omits_members && decision.accepts_data_loss;
+  for (const std::optional<MemberStatus>& witness : view.members) {
+    if (witness) {
+      member.witness_boot_ids.push_back(witness->boot_id());
+    }
   }
   ++failure_count;
   try {

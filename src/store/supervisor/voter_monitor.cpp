@@ -206,6 +206,9 @@ class VoterMonitor {
       const std::size_t voter_count =
           std::count_if(list->members().begin(), list->members().end(),
                         [](const etcd::Member& entry) { return !entry.is_learner(); });
+      if (voter_count > 1) {
+        establish_history();
+      }
       const std::size_t majority = get_majority(member_.supervisors.get_target_count());
       has_voter_majority_ = voter_count >= majority;
       has_majority_quorum_ = get_majority(voter_count) >= majority;
@@ -213,16 +216,25 @@ class VoterMonitor {
     }
   }
 
+  void establish_history() {
+    const std::optional<DiskHistory>& history = member_.disk.get_state().history;
+    if (history && !history->pending.empty()) {
+      member_.save_disk_state(member_.make_replica_state(DiskHistory{history->list_all()}));
+    }
+  }
+
   void publish_status(const etcd::StatusResponse& etcd_status, bool is_serving) {
     MemberStatus status;
     status.set_phase(MemberStatus::VOTING);
-    status.set_term(etcd_status.term());
+    status.set_term(member_.etcd_term);
     status.set_has_leader(has_leader(etcd_status));
     status.set_is_leader(is_leader(etcd_status));
     status.set_is_serving(is_serving);
     status.set_is_full(has_space_alarm(etcd_status));
     status.set_has_recently_joined(Clock::now() - start_time_ < settling_time);
     status.set_has_omitted_members(member_.has_omitted_members);
+    status.mutable_witness_boot_ids()->Add(member_.witness_boot_ids.begin(),
+                                           member_.witness_boot_ids.end());
     member_.status_server.set_status(status);
   }
 

@@ -4,7 +4,7 @@
 
 #include "common/core/ids.hpp"
 #include "common/core/random.hpp"
-#include "store/etcd/member_disk.hpp"
+#include "store/supervisor/history_rules.hpp"
 
 namespace zomara {
 namespace {
@@ -274,14 +274,13 @@ TEST(MembershipRules, MembersJoinInIndexOrder) {
 }
 
 TEST(MembershipRules, LaterFoundingOutranksAnyNumberOfEarlierOnesByAnAbsentMember) {
-  ClusterView alone{{std::nullopt, std::nullopt, make_replica(2, 900)}, {0, 1}, 1'000'000'000};
-  for (int count = 0; count < 3; ++count, alone.clock_term += 1'000) {
+  ClusterView alone{{std::nullopt, std::nullopt, make_replica(2, 900)}, {0, 1}, 999'999};
+  for (int count = 0; count < 3; ++count) {
     const StartDecision decision = decide_start(2, alone, alone);
     EXPECT_TRUE(decision.accepts_data_loss);
     alone.members[2] = make_replica(decision.term, 900);
   }
-  const ClusterView others{
-      {make_replica(2, 900), make_replica(2, 900), std::nullopt}, {2}, alone.clock_term};
+  const ClusterView others{{make_replica(2, 900), make_replica(2, 900), std::nullopt}, {2}};
   EXPECT_GT(decide_start(0, others, others).term, alone.members[2]->term());
   EXPECT_FALSE(decide_start(0, others, others).accepts_data_loss);
 }
@@ -320,15 +319,104 @@ TEST(MembershipRules, LaterRestoreSupersedesOneOnAnotherMember) {
 }
 
 TEST(MembershipRules, RestoreOnAnUnusableDiskIsNeitherDroppedNorAppliedLater) {
-  ClusterView view{{empty_disk, make_replica(2, 900), make_replica(2, 900)}, {}, 3'000};
+  ClusterView view{{empty_disk, make_replica(2, 900), make_replica(2, 900)}};
   view.members[0]->set_is_damaged(true);
   view.members[0]->set_restore_term(2'000);
   EXPECT_THAT(decide_start(1, view, view).wait_reason, HasSubstr("store:0 holds a restored"));
   view.lost_members = {0};
-  EXPECT_EQ(decide_start(1, view, view).term, 3'000);
+  const std::uint64_t term = decide_start(1, view, view).term;
   view.lost_members = {};
-  view.members[1] = make_replica(3'000, 910);
+  view.members[1] = make_replica(term, 910);
   EXPECT_THAT(find_founders(view), ElementsAre(1));
+}
+
+MemberStatus add_history(MemberStatus status, const FoundingIds& established,
+                         const FoundingIds& pending = {}) {
+  *status.mutable_history() = encode_history({established, pending});
+  return status;
+}
+
+MemberStatus make_restored(std::uint64_t restore_id, const FoundingIds& established = {}) {
+  MemberStatus status =
+      add_history(make_stopped(DiskContent::restored, 1, 1), established, {restore_id});
+  status.set_restore_id(restore_id);
+  return status;
+}
+
+TEST(HistoryRules, FoundingThatAMemberJoinedOutranksAnyTerm) {
+  const MemberStatus omitted = add_history(make_replica(900, 900), {1}, {2});
+  const MemberStatus joiner = add_history(make_replica(5, 20), {1, 3});
+  EXPECT_THAT(find_founders({{omitted, joiner, empty_disk}}), ElementsAre(1));
+  // This founder failed before it had recorded the join.
+  const MemberStatus founder = add_history(make_replica(5, 21), {1}, {3});
+  const ClusterView view{{omitted, joiner, founder}, {}, 4};
+  EXPECT_THAT(find_founders(view), ElementsAre(2));
+  EXPECT_THAT(decide_start(2, view, view).history,
+              testing::FieldsAre(ElementsAre(1, 3), ElementsAre(2, 4)));
+}
+
+TEST(HistoryRules, OrdinaryColdStartAddsNoFounding) {
+  const MemberStatus member = add_history(make_replica(5, 20), {1});
+  const ClusterView view{{member, member, empty_disk}, {}, 4};
+  EXPECT_THAT(decide_start(0, view, view).history, testing::FieldsAre(ElementsAre(1), IsEmpty()));
+}
+
+TEST(HistoryRules, DivergedHistoriesWaitUntilAnOperatorDiscardsOne) {
+  const MemberStatus first = add_history(make_replica(900, 900), {1});
+  ClusterView view{{first, add_history(make_replica(5, 200), {2}), make_replica(2, 200)}, {0}};
+  EXPECT_THAT(find_founders(view), IsEmpty());
+  EXPECT_THAT(decide_start(2, view, view).wait_reason,
+              HasSubstr("data of store:1, run `zomara store start-without 0 --accept-data-loss`"));
+  view.accepts_data_loss = true;
+  EXPECT_THAT(find_founders(view), ElementsAre(1));
+  EXPECT_TRUE(decide_start(1, view, view).accepts_data_loss);
+  EXPECT_THAT(decide_start(1, view, view).history.pending, testing::Contains(1));
+}
+
+TEST(HistoryRules, ServingMajorityReplacesAnotherHistoryOnlyOnCommand) {
+  MemberStatus leader = add_history(make_voter(true, true), {1});
+  leader.set_is_serving(true);
+  MemberStatus follower = leader;
+  follower.set_is_leader(false);
+  ClusterView view{{add_history(make_replica(1, 900), {2}), follower, leader}, {0}};
+  EXPECT_TRUE(decide_start(0, view, view).has_history_conflict);
+  view.accepts_data_loss = true;
+  expect_join_through_member_2(view);
+}
+
+TEST(HistoryRules, LeaderOfAReplacedHistoryIsNotJoinedInAnyTerm) {
+  const MemberStatus leader = add_history(make_voter(true, true, 3), {1});
+  expect_join_through_member_2({{add_history(make_replica(3, 900), {1}),
+                                 add_history(make_voter(true, true, 900), {}, {2}), leader}});
+}
+
+TEST(HistoryRules, RestoreReplacesOnlyTheFoundingsThatItsDiskHadRecorded) {
+  const MemberStatus replica = add_history(make_replica(900, 900), {1});
+  EXPECT_THAT(find_founders({{replica, make_restored(2, {1}), replica}}), ElementsAre(1));
+  EXPECT_THAT(find_founders({{replica, make_restored(2), replica}}), IsEmpty());
+  EXPECT_THAT(find_founders({{replica, make_restored(2), replica}, {0, 2}, 3, true}),
+              ElementsAre(1));
+  EXPECT_THAT(find_founders({{replica, make_restored(1), replica}}), ElementsAre(0));
+  EXPECT_THAT(find_founders({{make_restored(2), make_restored(3), empty_disk}}), IsEmpty());
+}
+
+TEST(HistoryRules, LogOfAnEarlierBuildCompetesByTermUnlessItShowsAFounding) {
+  const MemberStatus replica = add_history(make_replica(900, 900), {1});
+  EXPECT_THAT(find_founders({{replica, make_replica(901, 901), replica}}), ElementsAre(1));
+  EXPECT_THAT(find_founders({{replica, make_replica(2'000'000, 901), replica}}), IsEmpty());
+}
+
+TEST(HistoryRules, RestartedMemberGivesAFounderNoMajorityWhileAnotherDiskIsUnknown) {
+  ClusterView view{{make_replica(3, 900), std::nullopt, make_voter(true, true, 4)}};
+  view.members[2]->set_boot_id(1);
+  view.members[2]->add_witness_boot_ids(1);
+  view.members[2]->add_witness_boot_ids(2);
+  view.members[0]->set_boot_id(2);
+  expect_join_through_member_2(view);
+  view.members[0]->set_boot_id(3);
+  EXPECT_THAT(decide_start(0, view, view).wait_reason, HasSubstr("store:1 may hold later writes"));
+  view.members[1] = make_replica(3, 900);
+  expect_join_through_member_2(view);
 }
 
 }  // namespace

@@ -228,22 +228,6 @@ class RecoveryRealTime : public testing::Test {
     EXPECT_FALSE(has_loss_mark());
   }
 
-  /// While the result exists, the etcd of member `index` exits at each start, as on a full disk.
-  std::unique_ptr<HttpServer> occupy_peer_port(std::uint32_t index) const {
-    std::unique_ptr<HttpServer> server;
-    wait_until("the killed etcd's port", [&] {
-      try {
-        server = std::make_unique<HttpServer>(
-            get_local_peer_endpoint(cluster.get_config(index).self), std::nullopt,
-            [](const HttpRequest&, const HttpResponder&) {});
-      } catch (const InputError&) {
-        return false;
-      }
-      return true;
-    });
-    return server;
-  }
-
   std::uint64_t read_last_term(std::uint32_t index) const {
     const MemberDisk disk(cluster.get_config(index).data_directory);
     return read_raft_log_tail(disk.get_replica_directory())->last_term;
@@ -368,7 +352,7 @@ TEST_F(RecoveryRealTime, FailedFounderOutranksNoWriteThatFollowsAnOmittedFounder
   start_store_without(cluster.get_config(0), {1, 2}, true);
   cluster.set_isolation({Role::store, 0}, {true, true});
   advance_log_term(1);
-  auto port_holder = occupy_peer_port(1);
+  auto port_holder = cluster.occupy_peer_port(1);
   cluster.start_member(1);
   cluster.start_member(2);
   RpcClient supervisors(cluster.get_config(1), StorePort::supervisor);
@@ -411,17 +395,18 @@ TEST_F(RecoveryRealTime, TwoDisksOfFiveMembersStartThreeMembersOnlyWithALossMark
   previous.commit_request({.puts = {{"key/0", "value"}}});
   key_count = 1;
   previous.kill_all_members();
-  const auto copy_disks = [&] {
+  const auto start_renewed_members = [&] {
     for (std::uint32_t index = 0; index < 3; ++index) {
-      cluster.empty_disk(index);
-      std::filesystem::copy(previous.get_config(index).data_directory,
-                            cluster.get_config(index).data_directory,
-                            std::filesystem::copy_options::recursive);
+      cluster.start_member(index);
     }
+    expect_unavailable();
   };
-  copy_disks();
+  cluster.copy_disks(previous);
+  start_renewed_members();
+  start_store_without(cluster.get_config(0), {3, 4}, true);
   cluster.start_all_members();
   expect_all_keys();
+  cluster.commit_request({.deletes = {{loss_mark_key}}});
   cluster.kill_all_members();
   cluster.empty_disk(2);  // The other two are now disks of three members.
   cluster.start_all_members();
@@ -429,12 +414,9 @@ TEST_F(RecoveryRealTime, TwoDisksOfFiveMembersStartThreeMembersOnlyWithALossMark
   EXPECT_FALSE(has_loss_mark());
 
   cluster.kill_all_members();
-  copy_disks();
+  cluster.copy_disks(previous);
   cluster.empty_disk(2);
-  for (std::uint32_t index = 0; index < 3; ++index) {
-    cluster.start_member(index);
-  }
-  expect_unavailable();
+  start_renewed_members();
   EXPECT_INPUT_ERROR(start_store_without(cluster.get_config(0), {2}, false), "--accept-data-loss");
   start_store_without(cluster.get_config(0), {2}, true);
   EXPECT_TRUE(has_loss_mark());
@@ -766,7 +748,9 @@ TEST(FiveMembersRealTime, LearnerComparesItsCopyWithNoOmittedFounder) {
   // Its revisions cover those of the other cluster, with other content.
   RpcClient founder(cluster.get_config(0), StorePort::membership);
   for (int count = 0; count < 20; ++count) {
-    founder.call_target(0, etcd::txn_method, encode_transaction({.puts = {{"stale", "1"}}}), 30s);
+    const auto result = founder.call_target(0, etcd::txn_method,
+                                            encode_transaction({.puts = {{"stale", "1"}}}), 30s);
+    ASSERT_TRUE(result.response) << result.error;
   }
   cluster.set_isolation({Role::store, 0}, {true, true});
   for (const std::uint32_t index : {2, 3, 4}) {
@@ -800,7 +784,7 @@ TEST_F(RecoveryRealTime, MembersKeepTheirDataUnderNewIndexes) {
 TEST_F(RecoveryRealTime, MemberThatCannotJoinFreesTheLearnerSlot) {
   start_cluster();
   cluster.kill_member(follower);
-  const auto port_holder = occupy_peer_port(follower);
+  const auto port_holder = cluster.occupy_peer_port(follower);
   cluster.start_member(follower);
   RpcClient client(cluster.get_config(0), StorePort::membership);
   bool has_seen_learner = false;

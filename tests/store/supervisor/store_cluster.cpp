@@ -3,10 +3,12 @@
 #include <future>
 #include <thread>
 
+#include "common/core/error.hpp"
 #include "common/input/files.hpp"
 #include "ops/deployment/certificate_authority.hpp"
 #include "ops/deployment/local_host.hpp"
 #include "store/etcd/bootstrap.hpp"
+#include "store/etcd/endpoints.hpp"
 
 namespace zomara {
 
@@ -98,6 +100,28 @@ void StoreCluster::roll_back_disk(std::uint32_t index) {
 }
 
 void StoreCluster::empty_disk(std::uint32_t index) { fs::remove_all(get_path("data", index)); }
+
+void StoreCluster::copy_disks(const StoreCluster& source) {
+  for (std::uint32_t index = 0; index < get_member_count(); ++index) {
+    empty_disk(index);
+    fs::copy(source.get_path("data", index), get_path("data", index), fs::copy_options::recursive);
+  }
+}
+
+std::unique_ptr<HttpServer> StoreCluster::occupy_peer_port(std::uint32_t index) const {
+  std::unique_ptr<HttpServer> server;
+  wait_until("the killed etcd's port", [&] {
+    try {
+      server =
+          std::make_unique<HttpServer>(get_local_peer_endpoint(configs_[index].self), std::nullopt,
+                                       [](const HttpRequest&, const HttpResponder&) {});
+    } catch (const InputError&) {
+      return false;
+    }
+    return true;
+  });
+  return server;
+}
 
 std::uint32_t StoreCluster::wait_for_leader() {
   std::optional<std::uint32_t> index;

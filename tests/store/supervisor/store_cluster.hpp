@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/http/server.hpp"
 #include "common/process/child_process.hpp"
 #include "common/transport/link_conditions.hpp"
 #include "store/etcd/client.hpp"
@@ -44,6 +45,11 @@ class StoreCluster {
   void save_disk(std::uint32_t index);
   void roll_back_disk(std::uint32_t index);
   void empty_disk(std::uint32_t index);
+  /// Gives each member the disk of the member of `source` with its index.
+  void copy_disks(const StoreCluster& source);
+
+  /// While the result exists, the etcd of member `index` exits at each start, as on a full disk.
+  std::unique_ptr<HttpServer> occupy_peer_port(std::uint32_t index) const;
 
   std::uint32_t wait_for_leader();
 
