@@ -21,6 +21,9 @@ void install_apply_command(CLI::App& app, int& exit_code) {
   apply->add_option("--timeout", options->timeout_s, "Seconds to wait for a node to be in service")
       ->check(CLI::Range(1.0, 3600.0))
       ->capture_default_str();
+  apply->add_flag(
+      "--relays", options->are_servers_upgraded,
+      "On a server host, also upgrade the relays; use it once every server host is upgraded");
   apply->footer(
       "Exit status: 0 if every node is updated and in service, 1 if not, 2 for bad input.");
   apply->callback([options, &exit_code] {

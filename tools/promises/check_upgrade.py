@@ -165,7 +165,7 @@ class Upgrade:
         stack.close()
         cluster.run_program("store", "restore", "backup.db", "--accept-data-loss", *STORE_NODE)
         cluster.start_hosts(stack)
-        time.sleep(40)  # The leader logs a lost operation again within this time.
+        time.sleep(20)  # The leader logs a lost operation again within this time.
         self.check_log()
         self.check_lists("the backup", backup_lists)
         alarms = [row["id"] for row in cluster.get_resource("/alarms")["items"]]

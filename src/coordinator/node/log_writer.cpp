@@ -13,7 +13,8 @@ namespace zomara {
 namespace {
 
 /// Much longer than a relay's resend interval.
-constexpr Duration recovery_period = 10s;
+constexpr Duration recovery_delay = 10s;
+constexpr Duration scan_period = 1s;
 /// A larger difference between a breaker's counter and the log is a faulty counter.
 constexpr std::uint32_t max_recovered_count = 1'000;
 
@@ -90,31 +91,38 @@ std::uint32_t LogWriter::get_expected_count(FeederId feeder) const {
   return count_operations(node_.fleet[feeder].breaker, operation_);
 }
 
+void LogWriter::queue_missing_records(FeederId feeder, std::uint32_t operation_count) {
+  wire::LogRecord record;
+  record.set_feeder(to_index(feeder));
+  record.set_reporter(to_index(feeder));
+  if (logs_closings()) {
+    record.mutable_closing();
+  }
+  for (auto count = get_log().get_contiguous_count(feeder); count < operation_count; ++count) {
+    record.set_operation_count(count + 1);
+    get_queue().add_record(record, false);
+  }
+}
+
 /// A store restored from a backup lacks records that relays have deleted. Without this, the log
 /// would never again be complete and every restore would be refused.
 void LogWriter::recover_lost_records(GridTime now) {
   const EventLog& log = get_log();
-  for (const auto& [feeder, operation_count] : std::exchange(incomplete_breakers_, {})) {
-    wire::LogRecord record;
-    record.set_feeder(to_index(feeder));
-    record.set_reporter(to_index(feeder));
-    if (logs_closings()) {
-      record.mutable_closing();
+  scan_time_ = now;
+  std::erase_if(incomplete_breakers_, [&](const auto& item) {
+    const auto& [feeder, breaker] = item;
+    const bool is_due = now - breaker.time >= recovery_delay;
+    if (is_due) {
+      queue_missing_records(feeder, std::min(breaker.operation_count, get_expected_count(feeder)));
     }
-    for (auto count = log.get_contiguous_count(feeder); count < operation_count; ++count) {
-      record.set_operation_count(count + 1);
-      if (record.operation_count() <= get_expected_count(feeder)) {
-        get_queue().add_record(record, false);
-      }
-    }
-  }
-  recovery_time_ = now;
+    return is_due || log.is_complete(feeder, breaker.operation_count);
+  });
   for (std::size_t index = 0; index < node_.fleet.get_feeders().size(); ++index) {
     const auto feeder = to_id<FeederId>(index);
     const std::uint32_t count = get_expected_count(feeder);
     if (!log.is_complete(feeder, count) &&
         count - log.get_contiguous_count(feeder) <= max_recovered_count) {
-      incomplete_breakers_.emplace_back(feeder, count);
+      incomplete_breakers_.try_emplace(feeder, IncompleteBreaker{count, now});
     }
   }
 }
@@ -125,7 +133,7 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
       return batch.push_back(std::move(*record));
     }
   }
-  if (now.grid - recovery_time_ >= recovery_period) {
+  if (now.grid - scan_time_ >= scan_period) {
     recover_lost_records(now.grid);
   }
   const std::size_t entry_count =

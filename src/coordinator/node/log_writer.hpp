@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -26,6 +27,7 @@ class LogWriter {
   LogQueue& get_queue() const { return logs_closings() ? node_.closing_queue : node_.log_queue; }
   std::uint32_t get_expected_count(FeederId feeder) const;
   void acknowledge_record(const QueuedRecord& pending);
+  void queue_missing_records(FeederId feeder, std::uint32_t operation_count);
   void recover_lost_records(GridTime now);
   void pin_table(WriteBatch& batch);
 
@@ -36,9 +38,12 @@ class LogWriter {
   std::set<std::tuple<std::uint32_t, std::uint32_t, std::uint32_t>> acknowledgements_;
   std::set<TableVersion> versions_to_pin_;
   GridTime last_commit_time_;
-  /// The operation count of each breaker whose log was incomplete at `recovery_time_`.
-  std::vector<std::pair<FeederId, std::uint32_t>> incomplete_breakers_;
-  GridTime recovery_time_;
+  struct IncompleteBreaker {
+    std::uint32_t operation_count = 0;
+    GridTime time;  ///< When a scan first found that the log lacks records up to that count.
+  };
+  std::map<FeederId, IncompleteBreaker> incomplete_breakers_;
+  GridTime scan_time_;
   bool is_first_write_ = true;
 };
 

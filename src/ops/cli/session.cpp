@@ -102,15 +102,20 @@ bool Session::archive_records(const std::string& path, double retained_days) {
     }
     ++command_count;
   } while (outcome.at("accepted"));
-  if (outcome.at("reason") == "nothing_to_trim") {
+  // A refusal after an accepted trim is no refusal of the archive: its file is now the only copy.
+  if (const bool is_complete = outcome.at("reason") == "nothing_to_trim";
+      is_complete || command_count > 1) {
+    const std::string result =
+        !is_complete ? "Trimmed part of the store. " + outcome.at("message").get<std::string>()
+        : command_count > 1 ? "Trimmed the store."
+                            : "Nothing could be trimmed.";
     outcome.update(
         {{"accepted", true},
          {"reason", nullptr},
          {"message",
           fmt::format("Saved {} log entries and {} audit entries to {}, with {} closings. {}",
                       archive["log"].size(), archive["audit"].size(), path,
-                      archive["closings"].size(),
-                      command_count > 1 ? "Trimmed the store." : "Nothing could be trimmed.")}});
+                      archive["closings"].size(), result)}});
   }
   print_response(outcome, format_outcome);
   return outcome.at("accepted");

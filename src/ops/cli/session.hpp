@@ -33,7 +33,7 @@ class Session {
   bool run_command(const std::string& path, Json body = Json::object());
 
   /// Writes the whole log and audit trail to `path` and syncs it. Only then does it delete the
-  /// entries older than `retained_days`. Returns false if that was refused.
+  /// entries older than `retained_days`. Returns false if that was refused and deleted nothing.
   bool archive_records(const std::string& path, double retained_days);
 
  private:

@@ -106,6 +106,10 @@ bool update_nodes(const HostConfig& host, std::set<NodeId> deferred_nodes,
                   const UpdateOptions& options) {
   const NodeConfig server = load_node_config(host.get_process_bus_node_file());
   const std::size_t max_relay_count = get_max_relay_count(host, server, options.restart_percent);
+  // A revision restarts its nodes regardless, because their files have changed.
+  const bool postpones_relays = !options.are_servers_upgraded &&
+                                options.revision_directory.empty() &&
+                                has_relays_beside_servers(host.nodes, server.server_counts);
   NodeMonitor monitor(host);
   DisturbanceMonitor disturbances(host, server.options, monitor.get_store_reader());
   MonotonicTime progress_time = std::chrono::steady_clock::now();
@@ -122,6 +126,7 @@ bool update_nodes(const HostConfig& host, std::set<NodeId> deferred_nodes,
     std::erase_if(nodes, [&](const NodeObservation& node) {
       return node.pid != 0 && deferred_nodes.contains(node.id);
     });
+    const std::size_t postponed_count = postpones_relays ? postpone_field_upgrades(nodes) : 0;
     const std::vector<NodeObservation> restarts = select_restarts(nodes, max_relay_count);
     const bool is_held = disturbances.poll_disturbance(now) && !restarts.empty();
     if (!std::exchange(was_held, is_held) && is_held) {
@@ -136,6 +141,12 @@ bool update_nodes(const HostConfig& host, std::set<NodeId> deferred_nodes,
     std::erase_if(nodes, std::mem_fn(&NodeObservation::is_updated));
     if (nodes.empty()) {
       spdlog::info("all {} nodes run revision {}", host.nodes.size(), host.revision);
+      if (postponed_count > 0) {
+        spdlog::warn(
+            "{} relays and other nodes keep their previous program; once every server host is "
+            "upgraded, repeat this command with --relays",
+            postponed_count);
+      }
       if (!deferred_nodes.empty()) {
         spdlog::info("{} new nodes enter service once the other servers have it",
                      deferred_nodes.size());

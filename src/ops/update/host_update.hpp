@@ -10,6 +10,8 @@ struct UpdateOptions {
   /// Of the fleet's relays, how many may be out of service. The default is half the fault budget.
   double restart_percent = 5;
   double timeout_s = 30;
+  /// Every server host runs the installed programs, so this one's relays may start them too.
+  bool are_servers_upgraded = false;
 };
 
 /// Installs a revision in a host's directory. If the host runs, its nodes then reload it, and those

@@ -57,7 +57,7 @@ std::vector<NodeObservation> NodeMonitor::observe_nodes(MonotonicTime now) {
     bool is_ready = false;
     if (pid != 0 && pid != node.stopped_pid) {
       observation.pid = pid;
-      observation.needs_restart = is_program_replaced;
+      observation.needs_restart = observation.is_program_replaced = is_program_replaced;
       is_ready = is_program_replaced;  // Another release may write no status that this one reads.
       if (const auto status = load_node_status(host_.runtime_directory, node.id, pid)) {
         observation.needs_restart |= status->settings_hash != node.expected_status.settings_hash;

@@ -5,6 +5,11 @@
 namespace zomara {
 namespace {
 
+bool is_server(NodeId node) {
+  return node.role == Role::store || node.role == Role::coordinator ||
+         node.role == Role::concentrator;
+}
+
 std::vector<NodeObservation> select_within_limit(const std::vector<NodeObservation>& nodes,
                                                  std::size_t max_count) {
   // The revision may be what repairs a node that is out of service, so that one goes first. A store
@@ -39,6 +44,22 @@ std::set<NodeId> list_deferred_nodes(const std::vector<NodeId>& previous_nodes,
     }
   }
   return deferred_nodes;
+}
+
+bool has_relays_beside_servers(const std::vector<NodeId>& nodes,
+                               const ServerCounts& server_counts) {
+  const auto count_nodes = [&](Role role) -> std::size_t {
+    return std::ranges::count(nodes, role, &NodeId::role);
+  };
+  return count_nodes(Role::relay) > 0 && std::ranges::any_of(nodes, is_server) &&
+         (count_nodes(Role::coordinator) < server_counts.coordinator_count ||
+          count_nodes(Role::concentrator) < server_counts.concentrator_count);
+}
+
+std::size_t postpone_field_upgrades(std::vector<NodeObservation>& nodes) {
+  return std::erase_if(nodes, [](const NodeObservation& node) {
+    return node.is_program_replaced && !is_server(node.id);
+  });
 }
 
 std::vector<NodeObservation> select_restarts(std::span<const NodeObservation> nodes,

@@ -33,6 +33,28 @@ constexpr Duration start_timeout = 30s;
 /// It includes the sync of a full database.
 constexpr Duration transfer_timeout = 30s;
 
+/// Exists in the backups of a deployment with a simulated plant.
+constexpr const char* simulation_mark_key = "zomara/simulated";
+
+bool has_peer(const NodeConfig& config, Role role) {
+  return std::ranges::any_of(config.peers, [&](const Peer& peer) { return peer.id.role == role; });
+}
+
+/// A snapshot is a member's local state. After this it includes every earlier transaction, and the
+/// mark of a simulation. Returns false if the member does not serve.
+bool prepare_snapshot(const NodeConfig& config, std::uint32_t member_index) {
+  RpcClient members(config, StorePort::client);
+  const auto send_request = [&](const StoreRequest& request) {
+    return members
+        .call_target(member_index, etcd::txn_method, encode_transaction(request), call_timeout)
+        .response;
+  };
+  // A full store refuses every put, so an existing mark is not written again.
+  const auto response = send_request({.comparisons = {{simulation_mark_key}}});
+  return response && (!has_peer(config, Role::plant) || !response->succeeded() ||
+                      send_request({.puts = {{simulation_mark_key, "1"}}}));
+}
+
 void run_etcdctl(const Arguments& command, const Arguments& flags,
                  const std::optional<ProgressFile>& progress = {}) {
   check_installed_etcd();
@@ -171,11 +193,7 @@ void back_up_store(const NodeConfig& config, const fs::path& backup_path) {
        !(leader_index = client.find_leader_index()) && Clock::now() < deadline;) {
     std::this_thread::sleep_for(100ms);
   }
-  // A snapshot is a member's local state. After this transaction it includes all earlier ones.
-  RpcClient members(config, StorePort::client);
-  if (!leader_index ||
-      !members.call_target(*leader_index, etcd::txn_method, encode_transaction({}), call_timeout)
-           .response) {
+  if (!leader_index || !prepare_snapshot(config, *leader_index)) {
     throw InputError("the store is not serving; see `zomara store status`");
   }
   const fs::path temporary_path = get_temporary_path(fs::absolute(backup_path));
@@ -216,7 +234,13 @@ void restore_store(const NodeConfig& config, const fs::path& backup_path) {
   run_etcdctl({"snapshot", "restore", fs::absolute(backup_path)},
               make_identity_flags(config.self.id.index, directory));
   try {
-    replay_replica(directory);
+    if (replay_replica(directory).content.contains(simulation_mark_key) &&
+        has_peer(config, Role::devices)) {
+      throw InputError(
+          "{}: the backup is from a simulated plant, and this deployment has real devices; its "
+          "arming and its log must not reach them",
+          backup_path.string());
+    }
   } catch (const DamagedData& error) {
     throw InputError("{}: {}", backup_path.string(), error.what());
   }

@@ -71,6 +71,19 @@ TEST_F(ClosingLog, RecoversAClosingThatNoRelayHolds) {
   EXPECT_FALSE(find_outage(get_state(), get_closings()[0].record).is_timed());
 }
 
+TEST_F(ClosingLog, RecoversAClosingTenSecondsAfterANewLeadersFirstReading) {
+  close_breaker();
+  feeders[0].is_read = false;
+  restart_all_nodes();
+  run_for(4s);
+  ASSERT_TRUE(find_leader_index());
+  feeders[0].is_read = true;
+  run_for(9s);
+  EXPECT_TRUE(get_closings().empty());
+  run_for(4s);
+  EXPECT_EQ(get_closings().size(), 1);
+}
+
 TEST_F(ClosingLog, TrimKeepsTheOpeningOfARetainedClosingAndLogsNeitherAgain) {
   run_for(70s);
   const wire::LogRecord record = close_breaker();

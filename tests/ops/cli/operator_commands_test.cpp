@@ -200,6 +200,25 @@ TEST_F(OperatorCommands, ArchiveTrimsThroughALeaderThatRejectsTheKeyForClosings)
   EXPECT_THAT(run_zomara("archive archive.json --keep-days 0"), HasSubstr("Trimmed the store."));
 }
 
+TEST_F(OperatorCommands, ArchiveThatHasDeletedEntriesIsNotRefused) {
+  run_zomara("tag F002");
+  cluster.advance_time(70s);
+  int trim_count = 0;
+  intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (request.method != "POST" || ++trim_count == 1) {
+      return std::nullopt;
+    }
+    const Json refusal = {{"accepted", false},
+                          {"reason", "events_undelivered"},
+                          {"message", "Some stay."},
+                          {"feeders", Json::array()}};
+    return HttpResponse{409, refusal.dump()};
+  };
+  EXPECT_THAT(run_zomara("archive archive.json --keep-days 0"),
+              AllOf(HasSubstr("1 audit entries to archive.json"), HasSubstr("Some stay.")));
+  EXPECT_THAT(run_zomara("archive second.json --keep-days 0", 1), HasSubstr("events_undelivered"));
+}
+
 TEST_F(OperatorCommands, ArchiveMissesNoEntryWhileAnotherOneTrims) {
   int trimmed_count = 0;
   intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {

@@ -64,6 +64,22 @@ TEST_F(RestartPlan, FailedRelayRestartsFirstAndCountsTowardTheLimit) {
   EXPECT_THAT(restart_selected(), ElementsAre(5, 2));
 }
 
+TEST_F(RestartPlan, UpgradeOfAServerHostLeavesItsRelaysAndBusNode) {
+  nodes.push_back({.id = {Role::bus, 6}, .needs_restart = true, .is_in_service = true});
+  std::vector<NodeId> ids;
+  for (NodeObservation& node : nodes) {
+    node.is_program_replaced = true;
+    ids.push_back(node.id);
+  }
+  EXPECT_TRUE(has_relays_beside_servers(ids, {}));
+  EXPECT_FALSE(has_relays_beside_servers({ids.begin() + 2, ids.end()}, {}));
+  EXPECT_FALSE(has_relays_beside_servers({ids.begin(), ids.begin() + 2}, {}));
+  ids.push_back({Role::concentrator, 0});
+  EXPECT_FALSE(has_relays_beside_servers(ids, {.concentrator_count = 1, .coordinator_count = 1}));
+  EXPECT_EQ(postpone_field_upgrades(nodes), 5);
+  EXPECT_THAT(nodes, testing::SizeIs(2));
+}
+
 TEST(DeferredNodes, AreTheRelaysThatAServerHostGains) {
   const NodeId server{Role::concentrator, 0};
   const NodeId kept{Role::relay, 1};

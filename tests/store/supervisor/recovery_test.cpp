@@ -482,6 +482,22 @@ TEST_F(RecoveryRealTime, RestoreLeavesAMarkAndAnImageOfItsDiskReplacesNothing) {
   expect_all_keys();
 }
 
+TEST_F(RecoveryRealTime, BackupOfASimulationIsRefusedWithRealDevices) {
+  const TemporaryDirectory directory;
+  NodeConfig real = cluster.get_config(0);
+  NodeConfig simulated = real;
+  real.peers.push_back({.id = {Role::devices, 0}});
+  simulated.peers.push_back({.id = {Role::plant, 0}});
+  start_cluster();
+  back_up_store(real, directory / "real.db");
+  back_up_store(simulated, directory / "simulated.db");
+  cluster.kill_all_members();
+  EXPECT_INPUT_ERROR(restore_store(real, directory / "simulated.db"), "from a simulated plant");
+  EXPECT_EQ(MemberDisk(real.data_directory).get_content(), DiskContent::replica);
+  EXPECT_NO_THROW(restore_store(real, directory / "real.db"));
+  EXPECT_NO_THROW(restore_store(simulated, directory / "simulated.db"));
+}
+
 TEST_F(RecoveryRealTime, RestoresABackupThatHasASpaceAlarm) {
   const TemporaryDirectory directory;
   start_cluster();
