@@ -1,6 +1,7 @@
 #include "relay/log/breaker_log.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/protocol/log_limits.hpp"
 
@@ -54,16 +55,24 @@ void BreakerLog::add_record(MonotonicTime now, wire::LogRecord record) {
   entries_.try_emplace(count, Entry{std::move(record), Stage::waiting, now + write_delay_});
 }
 
-void BreakerLog::renumber_opening(MonotonicTime now, std::uint32_t old_count,
-                                  std::uint32_t new_count) {
-  if (!last_record_ || last_record_->operation_count() != old_count) {
-    return;
+void BreakerLog::hold_record(wire::LogRecord record) {
+  if (held_records_.size() < max_entry_count) {
+    held_records_.push_back(std::move(record));
   }
-  std::erase_if(entries_, [&](const auto& item) {
-    return item.first == old_count && item.second.stage == Stage::waiting;
-  });
-  last_record_->set_operation_count(new_count);
-  add_record(now, *last_record_);
+}
+
+bool BreakerLog::release_records(MonotonicTime now, std::uint32_t count_offset) {
+  const bool has_records = !held_records_.empty();
+  for (wire::LogRecord& record : std::exchange(held_records_, {})) {
+    record.set_operation_count(record.operation_count() + count_offset);
+    // It replaces the record without details that `set_operation_count` has added.
+    if (const auto item = entries_.find(record.operation_count());
+        item != entries_.end() && item->second.stage == Stage::waiting) {
+      entries_.erase(item);
+    }
+    add_record(now, std::move(record));
+  }
+  return has_records;
 }
 
 wire::OpeningCause BreakerLog::get_cause(std::uint32_t operation_count) const {

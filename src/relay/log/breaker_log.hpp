@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/core/process_bus.hpp"
 #include "common/protocol/field.pb.h"
@@ -37,8 +38,10 @@ class BreakerLog {
   /// drops the unwritten records above it.
   void set_operation_count(MonotonicTime now, std::uint32_t operation_count);
 
-  /// Moves the unwritten record of `old_count` to `new_count`, after a gateway corrected its count.
-  void renumber_opening(MonotonicTime now, std::uint32_t old_count, std::uint32_t new_count);
+  /// As `add_record`, for a provisional count, which may be that of an older record.
+  void hold_record(wire::LogRecord record);
+  /// Adds the held records, with `count_offset` added to each count. Returns false if it had none.
+  bool release_records(MonotonicTime now, std::uint32_t count_offset);
 
   /// Returns the cause that this relay recorded for `operation_count`, in memory or on disk.
   wire::OpeningCause get_cause(std::uint32_t operation_count) const;
@@ -84,6 +87,7 @@ class BreakerLog {
   bool is_counter_saved_ = true;
   /// The newest record with a cause. It outlasts its entry.
   std::unique_ptr<wire::LogRecord> last_record_;
+  std::vector<wire::LogRecord> held_records_;
   std::uint32_t operation_count_ = 0;
   std::uint32_t committed_count_ = 0;       ///< The store holds every count up to this one.
   std::map<std::uint32_t, Entry> entries_;  ///< By operation count, above `committed_count_`.

@@ -35,24 +35,44 @@ RelayEventLog::RelayEventLog(const std::vector<FeederId>& substation_feeders,
   }
 }
 
-void RelayEventLog::observe_closing(MonotonicTime now, std::size_t index, const BreakerState& state,
-                                    std::optional<GridTime> time, const CommandTracker& commands) {
-  BreakerLog& log = logs_[states_.size() + index];
-  const std::uint32_t count = count_operations(state, BreakerOperation::close);
+void RelayEventLog::observe_closing(MonotonicTime now, std::size_t index, const Sample& sample,
+                                    const CommandTracker& commands) {
+  const std::uint32_t count = count_operations(sample.breakers[index], BreakerOperation::close);
   // A breaker that closes onto a fault can be open again in the next sample.
-  if (states_[index].is_open && count == states_[index].operation_count) {
-    wire::LogRecord record;
-    record.set_operation_count(count);
-    if (index == breaker_index_) {
-      *record.mutable_closing() = commands.describe_closing(count);
-    }
-    if (time) {
-      record.mutable_closing()->set_closed_ns(to_nanoseconds(*time));
-    }
-    log.add_record(now, std::move(record));
+  if (!states_[index].is_open || count != states_[index].operation_count) {
+    return;
   }
-  log.set_operation_count(now, count);
+  wire::LogRecord record;
+  record.set_operation_count(count);
+  if (index == breaker_index_) {
+    *record.mutable_closing() = commands.describe_closing(count);
+  }
+  if (const std::optional<GridTime> time = timer_.find_closing_time(sample, index)) {
+    record.mutable_closing()->set_closed_ns(to_nanoseconds(*time));
+  }
+  add_record(now, states_.size() + index, std::move(record));
+}
+
+void RelayEventLog::add_record(MonotonicTime now, std::size_t log_index, wire::LogRecord record) {
+  if (((unknown_breakers_ & unsaved_counters_) >> log_index % states_.size() & 1) != 0) {
+    logs_[log_index].hold_record(std::move(record));
+  } else {
+    logs_[log_index].add_record(now, std::move(record));
+  }
+}
+
+bool RelayEventLog::release_records(MonotonicTime now, std::size_t index, const Sample& sample) {
+  const std::uint32_t previous_count = count_movements(states_[index]);
+  const std::uint32_t count = count_movements(sample.breakers[index]);
+  const bool is_provisional = ((unknown_breakers_ & unsaved_counters_) >> index & 1) != 0;
+  if (is_provisional && (count == previous_count || count == previous_count + 1)) {
+    return false;
+  }
+  const std::uint32_t offset = (std::max(count, previous_count) - previous_count) / 2;
+  const bool had_openings = logs_[index].release_records(now, offset);
+  const bool had_closings = logs_[states_.size() + index].release_records(now, offset);
   has_entries_ = true;
+  return (had_openings || had_closings) && offset > 0;
 }
 
 void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
@@ -62,37 +82,26 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
   const bool is_first_sample = states_.empty();
   timer_.add_sample(sample);
   read_time_ = sample.time;
-  const std::uint64_t unread_breakers = std::exchange(unknown_breakers_, sample.unknown_breakers);
-  const std::uint64_t unconfirmed_breakers = unread_breakers & unsaved_counters_;
+  const std::uint64_t unconfirmed_breakers =
+      std::exchange(unknown_breakers_, sample.unknown_breakers) & unsaved_counters_;
   states_.resize(get_opening_logs().size());
   if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
     for (std::size_t index = 0; index < logs_.size(); ++index) {
       logs_[index].set_counter_saved((unsaved_counters_ >> index % states_.size() & 1) == 0);
     }
   }
-  const BreakerState& own = sample.breakers[breaker_index_];
-  const bool is_known = (unknown_breakers_ >> breaker_index_ & 1) == 0;
-  const bool was_count_provisional = is_count_provisional_ && own.is_open;
-  is_count_provisional_ = own.is_open && !is_known &&
-                          (unsaved_counters_ >> breaker_index_ & 1) != 0 &&
-                          (was_count_provisional || !states_[breaker_index_].is_open);
   for (std::size_t index = 0; index < states_.size(); ++index) {
-    if (states_[index] == sample.breakers[index] && !is_first_sample) {
+    const BreakerState& state = sample.breakers[index];
+    const bool was_unconfirmed = (unconfirmed_breakers >> index & 1) != 0;
+    const bool is_correction = was_unconfirmed && release_records(now, index, sample);
+    if (states_[index] == state && !is_first_sample) {
       continue;
     }
-    observe_closing(now, index, sample.breakers[index], timer_.find_closing_time(sample, index),
-                    commands);
-    const std::optional<GridTime> opening_time = timer_.find_opening_time(sample, index);
-    timer_.finish_movement(sample, index);
     const std::uint32_t previous_count = states_[index].operation_count;
-    states_[index] = sample.breakers[index];
-    const std::uint32_t count = states_[index].operation_count;
-    if (count == previous_count && !is_first_sample) {
-      continue;
+    if (!is_correction) {
+      observe_closing(now, index, sample, commands);
     }
-    if (index == breaker_index_ && was_count_provisional && count > previous_count) {
-      logs_[index].renumber_opening(now, previous_count, count);
-    } else if (count == previous_count + 1 && !is_first_sample) {
+    if (state.operation_count == previous_count + 1 && !is_first_sample && !is_correction) {
       wire::LogRecord record;
       const bool is_explained = (sample.unexplained_openings >> index & 1) == 0;
       if (index == breaker_index_) {
@@ -100,8 +109,7 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
         // A neighbour's record has the cause of its command. A gateway with an empty disk shows
         // count 0 until it has read the breaker, so its first opening can be an old one.
         if (record.cause() == wire::CAUSE_EXTERNAL &&
-            ((backup_commands != nullptr && is_explained) ||
-             (unconfirmed_breakers >> index & 1) != 0)) {
+            ((backup_commands != nullptr && is_explained) || was_unconfirmed)) {
           record.clear_cause();
         }
         // Without a measurement, the coordinators take the load from their tables.
@@ -111,13 +119,17 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
       } else if (backup_commands != nullptr) {
         record = backup_commands->describe_opening(index, previous_count, is_explained);
       }
-      if (opening_time) {
-        record.set_opened_ns(to_nanoseconds(*opening_time));
+      if (const std::optional<GridTime> time = timer_.find_opening_time(sample, index)) {
+        record.set_opened_ns(to_nanoseconds(*time));
       }
-      record.set_operation_count(count);
-      logs_[index].add_record(now, std::move(record));
+      record.set_operation_count(state.operation_count);
+      add_record(now, index, std::move(record));
     }
-    logs_[index].set_operation_count(now, count);
+    timer_.finish_movement(sample, index);
+    states_[index] = state;
+    logs_[index].set_operation_count(now, state.operation_count);
+    logs_[states_.size() + index].set_operation_count(
+        now, count_operations(state, BreakerOperation::close));
     has_entries_ = true;
   }
 }

@@ -50,18 +50,20 @@ class RelayEventLog {
   std::shared_ptr<const wire::Message> make_status() const;
 
  private:
-  /// Call it while `states_` has the previous state of breaker `index`. `time` is that of the
-  /// sample, unless the movement can be much older.
-  void observe_closing(MonotonicTime now, std::size_t index, const BreakerState& state,
-                       std::optional<GridTime> time, const CommandTracker& commands);
+  // Call these two while `states_` has the previous state of breaker `index`.
+  void observe_closing(MonotonicTime now, std::size_t index, const Sample& sample,
+                       const CommandTracker& commands);
+  /// Releases the held records once their counts are final. Returns true if `sample` renumbers
+  /// them, so that its change of state is no movement.
+  bool release_records(MonotonicTime now, std::size_t index, const Sample& sample);
+  /// Holds `record` while its breaker is unknown and unsaved: a gateway with an old or empty disk
+  /// may yet correct the count.
+  void add_record(MonotonicTime now, std::size_t log_index, wire::LogRecord record);
   /// The logs of openings, by breaker index.
   std::span<const BreakerLog> get_opening_logs() const { return {logs_.data(), logs_.size() / 2}; }
 
   std::uint32_t breaker_index_;
   bool has_entries_ = true;
-  /// The own breaker has been open, unknown and unsaved since its opening: the gateway may yet
-  /// correct the count.
-  bool is_count_provisional_ = false;
   GridTime read_time_;
   MovementTimer timer_;
   std::uint64_t unsaved_counters_ = 0;

@@ -1,6 +1,8 @@
 #include <algorithm>
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "relay/log/breaker_log.hpp"
 #include "relay/node/relay_fixture.hpp"
 #include "support/input_error.hpp"
@@ -230,6 +232,39 @@ TEST_F(EventLogTest, ReplacesCorruptRecord) {
   disk.at("opening/11/1") = "\xff\xff";
   restart_relay();
   EXPECT_EQ(commit_records(1s).size(), 1);
+}
+
+using KnownIssueEventLog = EventLogTest;
+
+TEST_F(KnownIssueEventLog, OpeningKeepsItsCauseIfItsRelayDiesBeforeTheWrite) {
+  run_until_trip();
+  disk_mode = DiskMode::stalled;
+  open_breaker(own_index);
+  run_for(sample_period);
+  disk_mode = DiskMode::working;
+  restart_relay();
+  run_for(100ms);
+  const wire::LogRecord record = list_sent_records().at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.cause(), wire::CAUSE_FALLBACK), "");
+}
+
+TEST_F(KnownIssueEventLog, EveryUnacknowledgedOpeningKeepsItsTime) {
+  const std::uint32_t opening_count = BreakerLog::max_entry_count + 1;
+  for (std::uint32_t index = 0; index < opening_count; ++index) {
+    open_breaker(own_index);
+    run_for(sample_period);
+    messages.clear();
+  }
+  std::optional<wire::LogRecord> newest;
+  for (int round = 0; round < 5 && !newest; ++round) {
+    run_for(BreakerLog::max_resend_interval);
+    for (const wire::LogRecord& record : list_sent_records()) {
+      acknowledge_record(record);
+      newest = record.operation_count() == opening_count ? record : newest;
+    }
+  }
+  ASSERT_TRUE(newest);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(newest->has_opened_ns()), "");
 }
 
 TEST_F(EventLogTest, RefusesUnknownDiskFormat) {

@@ -157,6 +157,54 @@ TEST_F(UnknownBreakerTest, DetailsFollowACorrectedCount) {
   }
 }
 
+TEST_F(UnknownBreakerTest, NeighboursTimeFollowsACorrectedCount) {
+  unknown_breakers = unsaved_counters = 1;
+  run_for(2s);
+  interrupted_breakers = 1;
+  run_for(sample_period);
+  const GridTime interruption_time = now.grid;
+  open_breaker(0);
+  run_for(2s);
+  unknown_breakers = unsaved_counters = 0;
+  breakers[0] = {3, true};
+  run_for(2s);
+  ASSERT_GE(list_sent_records().size(), 3);
+  for (const wire::LogRecord& record : list_sent_records()) {
+    EXPECT_EQ(record.opened_ns(),
+              record.operation_count() == 3 ? to_nanoseconds(interruption_time) : 0);
+  }
+}
+
+TEST_F(UnknownBreakerTest, DetailsOfAReclosedOpeningFollowACorrectedCount) {
+  unknown_breakers = unsaved_counters = 1 << own_index;
+  run_until_trip();
+  open_breaker(own_index);
+  run_for(2s);
+  breakers[own_index].is_open = false;
+  run_for(100ms);
+  unknown_breakers = unsaved_counters = 0;
+  breakers[own_index] = {3, false};
+  run_for(100ms);
+  ASSERT_GE(list_sent_records().size(), 3);
+  for (const wire::LogRecord& record : list_sent_records()) {
+    EXPECT_EQ(record.cause() == wire::CAUSE_FALLBACK, record.operation_count() == 3);
+  }
+  for (const wire::LogRecord& record : list_sent_records(BreakerOperation::close)) {
+    EXPECT_EQ(record.closing().cause() == wire::CAUSE_EXTERNAL, record.operation_count() == 3);
+  }
+}
+
+TEST_F(UnknownBreakerTest, OpeningThatIsBrieflyUnknownAndUnsavedKeepsItsDetails) {
+  run_until_trip();
+  unknown_breakers = unsaved_counters = 1 << own_index;
+  open_breaker(own_index);
+  run_for(40ms);
+  unknown_breakers = unsaved_counters = 0;
+  run_for(sample_period);
+  EXPECT_EQ(list_sent_records().at(0).cause(), wire::CAUSE_FALLBACK);
+  EXPECT_TRUE(list_sent_records().at(0).has_opened_ns());
+}
+
 TEST_F(UnknownBreakerTest, ShedFeederIsRestoredAfterItsGatewayLosesItsDisk) {
   run_until_trip();
   open_breaker(own_index);
