@@ -18,19 +18,29 @@ FIELD_TAGS = {"gocbRef": 0x80, "timeAllowedToLive": 0x81, "datSet": 0x82, "goID"
 BOOLEAN, BIT_STRING, INTEGER, UTC_TIME, STRUCTURE = 0x83, 0x84, 0x85, 0x91, 0xA2
 
 
-def enter_private_network():
-    """Moves this process into new user and network namespaces, where it may use raw sockets, and
-    creates two redundant networks there. No frame can leave them."""
+def unshare_namespaces(flags):
+    return ctypes.CDLL(None, use_errno=True).unshare(flags) == 0
+
+
+def enter_unprivileged_network():
     # As in the packaged service. The root of a user namespace has no privilege over scheduling.
     for limit, value in ((resource.RLIMIT_RTPRIO, 2), (resource.RLIMIT_NICE, 35)):
         with contextlib.suppress(ValueError):
             resource.setrlimit(limit, (value, value))
     user_id, group_id = os.getuid(), os.getgid()
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0:
+    if not unshare_namespaces(CLONE_NEWUSER | CLONE_NEWNET):
         raise OSError(ctypes.get_errno(), "this test needs unprivileged user namespaces")
     for name, text in (("setgroups", "deny"), ("uid_map", f"0 {user_id} 1"),
                        ("gid_map", f"0 {group_id} 1")):
         Path("/proc/self", name).write_text(text)
+
+
+def enter_private_network():
+    """Moves this process into a new network namespace, where it may use raw sockets, and creates
+    two redundant networks there. No frame can leave them. A privileged process needs no user
+    namespace, in which the hosts would lose their real-time priority."""
+    if not unshare_namespaces(CLONE_NEWNET):
+        enter_unprivileged_network()
     set_link_state("lo", "up")
     for gateway, device in zip(GATEWAY_INTERFACES, DEVICE_INTERFACES):
         add_network(gateway, device)
