@@ -1,11 +1,16 @@
 #include "devices/daemon/breaker_bank.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <functional>
 
 #include <spdlog/spdlog.h>
 
 #include "common/core/error.hpp"
+#include "common/core/file_descriptor.hpp"
 #include "common/input/files.hpp"
 #include "common/transport/scheduling.hpp"
 
@@ -23,10 +28,18 @@ CounterRecords load_records(const std::filesystem::path& path) {
   }
 }
 
+/// Gives the calling thread its own table of descriptors, with only the standard three. A thread
+/// that waits for the disk cannot be killed, and would keep the gateway's lock and ports from the
+/// standby.
+void detach_descriptors() { ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE); }
+
 /// Returns the cause of a failure, or an empty string.
 std::string save_records(const std::filesystem::path& path, const CounterRecords& records) {
   try {
     std::filesystem::create_directories(path.parent_path());
+    // A killed gateway's last write can still be in progress, and must not replace this one.
+    const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+    ::flock(directory.get(), LOCK_EX);
     write_durable_file(path, format_counter_file(records));
     return {};
   } catch (const std::runtime_error& error) {
@@ -88,8 +101,8 @@ std::vector<wire::BreakerCounter> BreakerBank::list_counters(GridTime now) const
   std::vector<wire::BreakerCounter> counters;
   for (const auto& [feeder, tracker] : trackers_) {
     // An earlier report would replace the baseline that the leader has yet to send.
-    if (const BreakerStatus status = tracker.get_status(now, now);
-        status.is_saved && !tracker.needs_leader_answer()) {
+    if (!tracker.needs_leader_answer()) {
+      const BreakerStatus status = tracker.get_status(now, now);
       wire::BreakerCounter& counter = counters.emplace_back();
       counter.set_feeder(to_index(feeder));
       counter.set_operation_count(status.state.operation_count);
@@ -136,6 +149,7 @@ CounterRecords BreakerBank::list_records() const {
 void BreakerBank::save_changes(const std::stop_token& stop, CounterRecords saved_records) {
   // It holds `mutex_`, which the trip path needs, just when a shed has every core busy.
   set_thread_priority(ThreadPriority::process_bus);
+  detach_descriptors();
   std::unique_lock lock(mutex_);
   while (change_condition_.wait(lock, stop, [&] { return list_records() != saved_records; })) {
     CounterRecords records = list_records();

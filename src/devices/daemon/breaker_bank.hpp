@@ -28,7 +28,8 @@ class BreakerBank {
   /// Applies the leader's `response`: each breaker's baseline, and then its state.
   void confirm_states(const wire::BreakerStates& response);
 
-  /// Returns the records of the breakers whose counts are confirmed and saved.
+  /// Returns the records of the breakers whose counts are confirmed. The coordinators keep them, so
+  /// a count that a failed disk has not saved outlasts a restart of the host.
   std::vector<wire::BreakerCounter> list_counters(GridTime now) const;
   /// Returns a copy.
   BreakerTracker get_tracker(FeederId feeder) const;

@@ -1,6 +1,7 @@
 #include "devices/daemon/gateway_lock.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -13,6 +14,22 @@
 #include "common/transport/wait.hpp"
 
 namespace zomara {
+namespace {
+
+/// Gives each thread of the process `pid` the caller's priority. A killed process holds its lock
+/// until its last thread has exited, and in a shed one with a lower priority can wait for a second.
+void lend_priority(pid_t pid) {
+  const int policy = ::sched_getscheduler(0);
+  sched_param parameters{};
+  ::sched_getparam(0, &parameters);
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error), end;
+       !error && task != end; task.increment(error)) {
+    ::sched_setscheduler(std::stoi(task->path().filename().string()), policy, &parameters);
+  }
+}
+
+}  // namespace
 
 GatewayLock::GatewayLock(const std::filesystem::path& runtime_directory, Duration exit_timeout)
     : exit_timeout_(exit_timeout),
@@ -46,6 +63,7 @@ bool GatewayLock::try_acquire() {
   if (stall_duration_ == (progress_->pid == request.l_pid ? stall_timeout : startup_timeout)) {
     static_assert(stall_timeout % poll_period == 0s && startup_timeout % poll_period == 0s);
     ::kill(request.l_pid, SIGKILL);
+    lend_priority(request.l_pid);
     spdlog::warn("killed the active gateway, process {}, which stalled for {} ms", request.l_pid,
                  stall_duration_ / 1ms);
   }

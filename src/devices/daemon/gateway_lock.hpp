@@ -10,7 +10,7 @@
 namespace zomara {
 
 /// Makes one of a host's device gateways active. The kernel releases the lock only when its holder
-/// has exited or destroyed this object, so coils, counters and samples never have two writers.
+/// has exited or destroyed this object, so coils and samples never have two writers.
 /// A process has at most one instance.
 class GatewayLock {
  public:

@@ -151,6 +151,18 @@ TEST_F(BreakerTrackerTest, DeviceCounterAddsOnlyOpeningsThatNoPollSaw) {
   EXPECT_EQ(get_status().state, (BreakerState{5, false}));
 }
 
+TEST_F(BreakerTrackerTest, OpeningAfterAResetOrReplacedCounterGetsANewCount) {
+  for (const int new_counter : {0, 3, 9000}) {
+    restart_tracker();
+    tracker.confirm_state({5, false});
+    poll_for(1s, false, 57);
+    poll_for(1s, false, new_counter);
+    poll_for(1s, true, new_counter + 1);
+    poll_for(5s, true, new_counter + 1);
+    EXPECT_EQ(get_status().state, (BreakerState{6, true})) << new_counter;
+  }
+}
+
 struct PendingCommandTest : BreakerTrackerTest {
   void start_tracker(bool is_open) {
     tracker.confirm_state({});

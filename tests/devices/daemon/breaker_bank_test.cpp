@@ -1,7 +1,9 @@
 #include "devices/daemon/breaker_bank.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "common/input/files.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace zomara {
@@ -42,6 +44,40 @@ TEST(BreakerBank, GatewayOnAnotherHostCountsTheOpeningsSinceThePreviousOnesBasel
     poll_counter(next, now, 502);
     EXPECT_EQ(next.list_counters(now).at(0).operation_count(), expected_count);
   }
+}
+
+TEST(BreakerBank, ReportsAnOpeningThatAFailedDiskHasNotSaved) {
+  const TemporaryDirectory directory;
+  write_file(directory / "data", "a file in place of the directory");
+  GridTime now(1000s);
+  BreakerBank bank(directory / "data", {{feeder, 1}});
+  bank.confirm_state(feeder, {});
+  bank.update_tracker(feeder, [&](BreakerTracker& tracker) {
+    for (int index = 0; index < 100; ++index) {
+      tracker.add_reading(now += sample_period, {index == 10});
+    }
+  });
+  const std::vector<wire::BreakerCounter> counters = bank.list_counters(now);
+  ASSERT_EQ(counters.size(), 1);
+  EXPECT_EQ(counters[0].operation_count(), 1);
+  EXPECT_FALSE(counters[0].is_open());
+}
+
+// Coordinators keep the gateways' baselines only in memory.
+TEST(KnownIssueMovedBreaker, OpeningInTheMoveIsCountedAfterTheLeaderHasRestarted) {
+  const TemporaryDirectory directory;
+  GridTime now(1000s);
+  wire::BreakerStates response;
+  response.add_breakers()->set_feeder(to_index(feeder));
+  const auto serve_breaker = [&](const char* host, std::uint16_t counter) {
+    BreakerBank bank(directory / host, {{feeder, 1}});
+    bank.update_tracker(feeder, [](BreakerTracker& tracker) { tracker.set_counter_id(7); });
+    bank.confirm_states(response);
+    poll_counter(bank, now, counter);
+    return bank.list_counters(now).at(0).operation_count();
+  };
+  ASSERT_EQ(serve_breaker("previous", 500), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serve_breaker("next", 501), 1), "");
 }
 
 }  // namespace
