@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "common/core/link_capacity.hpp"
+
 namespace zomara {
 namespace {
 
@@ -18,11 +20,34 @@ std::vector<Item> take_second_half(std::vector<Item>& items, std::size_t kept_co
   return half;
 }
 
+/// Drops each report and meter reading that is `max_frame_span` older than its source's newest.
+void drop_old_samples(ReportFrame& frame) {
+  std::map<NodeId, GridTime> newest_times;
+  const auto get_meter_time = [](const SampledMessage& item) {
+    return GridTime(item.message->meter_reading().sample_index() * sample_period);
+  };
+  for (const Report& report : frame.reports) {
+    newest_times[to_node(report.feeder)] = report.sample_time;
+  }
+  for (const SampledMessage& item : frame.messages) {
+    newest_times[item.sender] = std::max(newest_times[item.sender], get_meter_time(item));
+  }
+  std::erase_if(frame.reports, [&](const Report& report) {
+    return report.sample_time + max_frame_span <= newest_times[to_node(report.feeder)];
+  });
+  std::erase_if(frame.messages, [&](const SampledMessage& item) {
+    return item.message->has_meter_reading() &&
+           get_meter_time(item) + max_frame_span <= newest_times[item.sender];
+  });
+}
+
 void send_frame(NodeId concentrator, ReportFrame& frame,
                 const FrameAssembler::Sender& send_payload) {
   if (const std::optional<std::string> payload = encode_report_frame(frame)) {
     send_payload(concentrator, *payload);
   } else if (frame.reports.size() + frame.messages.size() > 1) {
+    // Consecutive readings of a meter share their history only within one frame.
+    std::ranges::stable_sort(frame.messages, {}, &SampledMessage::sender);
     ReportFrame rest{take_second_half(frame.reports, (frame.reports.size() + 1) / 2),
                      take_second_half(frame.messages, frame.messages.size() / 2)};
     send_frame(concentrator, frame, send_payload);
@@ -75,6 +100,7 @@ void FrameAssembler::thin_reports() {
   // A median of three outvotes one bad sensor.
   constexpr int reports_per_sample = 3;
   for (auto& [concentrator, frame] : frames_) {
+    drop_old_samples(frame);
     std::vector<Report>& reports = frame.reports;
     const auto is_newest = [&](std::size_t index) {
       return index + 1 == reports.size() || reports[index + 1].feeder != reports[index].feeder;

@@ -34,7 +34,7 @@ class FrameAssembler {
                          const SampledMessage& message);
 
   /// For a link that cannot carry every report. Of a backlog it keeps each relay's newest report,
-  /// and three reports of every sample.
+  /// and three reports of every sample of the last `max_frame_span`.
   void thin_reports();
 
   /// Sends one frame to each concentrator, or more if they would not fit their datagrams.

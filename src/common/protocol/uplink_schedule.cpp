@@ -2,18 +2,17 @@
 
 #include <algorithm>
 
+#include "common/core/link_capacity.hpp"
+
 namespace zomara {
 namespace {
 
-/// The bus nodes' heartbeats to three coordinators.
-constexpr double heartbeat_kbit_s = 10;
-constexpr double max_link_share = 0.95;
-
-/// With no leader, every relay of a substation repeats each of its openings.
-constexpr double log_share = 0.1;
-
 /// Log records may delay frames by this much at once.
 constexpr Duration max_log_burst = 40ms;
+
+/// While no model arrives, every relay of a substation may repeat its request.
+constexpr double request_share = 0.3;
+constexpr Duration max_request_burst = 200ms;
 
 GridTime load_time(const std::atomic<std::int64_t>& time_ns) { return to_grid_time(time_ns); }
 
@@ -22,17 +21,6 @@ void add_busy_time(GridTime now, Duration busy_time, std::atomic<std::int64_t>& 
 }
 
 }  // namespace
-
-Duration estimate_frame_interval(std::size_t feeder_count, double kbit_s) {
-  // Two datagrams with their first rows, a status and a meter's history, and a report of each
-  // relay.
-  const std::size_t fixed_size = 480 + 24 * feeder_count;
-  // Each further sample adds three reports and a meter's row to both.
-  constexpr double sample_kbit_s = 15;
-  const double free_kbit_s =
-      (max_link_share - log_share) * kbit_s - heartbeat_kbit_s - sample_kbit_s;
-  return get_transmission_time(fixed_size, kbit_s > 0 ? free_kbit_s : 0);
-}
 
 GridTime UplinkSchedule::get_frame_time(std::span<const SourceProgress> sources) const {
   SourceProgress first;
@@ -57,11 +45,14 @@ void UplinkSchedule::add_datagram(GridTime now, double kbit_s, std::size_t size)
 
 bool UplinkSchedule::admit_datagram(GridTime now, double kbit_s, std::size_t size,
                                     bool has_log_records) {
-  if (kbit_s > 0 && has_log_records) {
-    if (to_seconds(load_time(log_idle_ns_) - now) * log_share > to_seconds(max_log_burst)) {
+  if (kbit_s > 0) {
+    std::atomic<std::int64_t>& idle_ns = has_log_records ? log_idle_ns_ : request_idle_ns_;
+    const double share = has_log_records ? log_share : request_share;
+    if (to_seconds(load_time(idle_ns) - now) * share >
+        to_seconds(has_log_records ? max_log_burst : max_request_burst)) {
       return false;
     }
-    add_busy_time(now, get_transmission_time(size, log_share * kbit_s), log_idle_ns_);
+    add_busy_time(now, get_transmission_time(size, share * kbit_s), idle_ns);
   }
   add_datagram(now, kbit_s, size);
   return true;

@@ -13,10 +13,6 @@ struct SourceProgress {
   GridTime report_time;
 };
 
-/// An upper estimate of the time between the frames of a substation with one meter, on a link of
-/// `kbit_s` that also carries log records. It is 0 for an unlimited link.
-Duration estimate_frame_interval(std::size_t feeder_count, double kbit_s);
-
 /// Decides when a substation sends. Its frames leave once its sources have reported a sample, and
 /// its link has carried the previous ones. So a slow link gets several samples in each frame, and
 /// has no queue.
@@ -33,13 +29,13 @@ class UplinkSchedule {
   void add_datagram(GridTime now, double kbit_s, std::size_t size);
 
   /// For a datagram that is no frame, and leaves at once or never. Adds it and returns true, unless
-  /// it has log records and those have used their share. Relays repeat them until they are
-  /// committed.
+  /// its class has used its share: log records, or all others. Relays repeat both.
   bool admit_datagram(GridTime now, double kbit_s, std::size_t size, bool has_log_records);
 
  private:
   std::atomic<std::int64_t> idle_ns_{};
   std::atomic<std::int64_t> log_idle_ns_{};
+  std::atomic<std::int64_t> request_idle_ns_{};
 };
 
 }  // namespace zomara

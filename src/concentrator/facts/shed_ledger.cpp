@@ -3,9 +3,9 @@
 #include <numeric>
 #include <utility>
 
+#include "common/core/link_capacity.hpp"
 #include "common/core/prefetch.hpp"
 #include "common/protocol/table_orders.hpp"
-#include "common/protocol/uplink_schedule.hpp"
 #include "concentrator/facts/breaker_mask.hpp"
 
 namespace zomara {
@@ -14,11 +14,8 @@ namespace {
 /// A relay is heard at every sample, or at every second one while a concentrator is down, or in
 /// each frame of a slow link. The result allows for one lost report even then.
 Duration get_report_timeout(const Grid& grid, const SystemOptions& options) {
-  Duration interval = 2 * sample_period;
-  for (const Substation& substation : grid.substations) {
-    interval =
-        std::max(interval, estimate_frame_interval(substation.feeders.size(), options.link_kbit_s));
-  }
+  const Duration interval =
+      std::max<Duration>(2 * sample_period, estimate_frame_interval(grid, options));
   return 2 * interval + sample_period / 2 + get_sample_jitter(options);
 }
 

@@ -8,6 +8,7 @@
 #include "common/config/fields.hpp"
 #include "common/config/node_config.hpp"
 #include "common/core/error.hpp"
+#include "common/core/link_capacity.hpp"
 #include "common/core/meter_link.hpp"
 #include "common/input/files.hpp"
 #include "common/input/fleet.hpp"
@@ -96,6 +97,7 @@ class DeploymentReader {
         add_meter(to_id<UnitId>(index));
       }
     }
+    check_link_capacity(*deployment_.grid, deployment_.options);
     add_bus_nodes();
     keep_ports(previous_, deployment_);
     check_ports();

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/core/error.hpp"
+#include "common/core/link_capacity.hpp"
 #include "common/input/files.hpp"
 #include "common/input/fleet.hpp"
 #include "common/input/grid_files.hpp"
@@ -126,6 +127,7 @@ Scenario parse_scenario(std::string text, const std::filesystem::path& path,
   scenario.warm_up_s = root.get_number("warm_up_s", {0, 3600}, scenario.warm_up_s);
   scenario.options = read_system_options(root);
   read_grid(root, path, scenario);
+  check_link_capacity(*scenario.grid, scenario.options);
   scenario.server_counts =
       read_server_counts(root.get_table("servers"), scenario.grid->feeders.size());
   scenario.plant.seed = scenario.seed;

@@ -175,7 +175,49 @@ TEST(FrameAssembler, KeepsTheNewestOfEqualStatusesAndSendsAReadingToTwoConcentra
   EXPECT_EQ(take_frames(assembler).size(), 2);
 }
 
-TEST(UplinkSchedule, LogRecordsTakeATenthOfTheLinkAndOtherMessagesAlwaysPass) {
+TEST(FrameAssembler, LimitedLinkCarriesAtMostHalfASecondOfEachSource) {
+  Random random(6);
+  FrameAssembler assembler;
+  assembler.add_report(concentrator, make_report(1, 0, random));
+  for (int index = 0; index < 80; ++index) {
+    assembler.add_report(concentrator, make_report(2, index, random));
+    assembler.add_message(concentrator, make_reading(200 + index, true));
+  }
+  assembler.thin_reports();
+  const std::vector<ReportFrame> frames = take_frames(assembler);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(frames[0].reports.size(), 1 + 25);
+  EXPECT_EQ(frames[0].reports.back().sample_time, start_time + 79 * sample_period);
+  ASSERT_EQ(frames[0].messages.size(), 25);
+  EXPECT_EQ(frames[0].messages.back().message->meter_reading().sample_index(), 279);
+}
+
+TEST(FrameAssembler, SplitFramesDivideTheMetersAndNotTheirSamples) {
+  FrameAssembler assembler;
+  for (int index = 0; index < 16 * 20; ++index) {
+    assembler.add_message(concentrator, {to_node(to_id<UnitId>(index % 16)),
+                                         make_reading(200 + index / 16, true).message});
+  }
+  const std::vector<ReportFrame> frames = take_frames(assembler);
+  ASSERT_GT(frames.size(), 1);
+  for (const ReportFrame& frame : frames) {
+    EXPECT_EQ(
+        std::ranges::count(frame.messages, frame.messages.front().sender, &SampledMessage::sender),
+        20);
+  }
+}
+
+TEST(UplinkSchedule, RepeatedRequestsDelayNeitherFramesNorLogRecordsForLong) {
+  UplinkSchedule schedule;
+  GridTime now = start_time;
+  for (; now < start_time + 10s; now += 5ms) {
+    schedule.admit_datagram(now, 64, 130, false);
+  }
+  EXPECT_LT(schedule.get_frame_time({}), now + 300ms);
+  EXPECT_TRUE(schedule.admit_datagram(now, 64, 130, true));
+}
+
+TEST(UplinkSchedule, LogRecordsTakeATenthOfTheLinkAndDoNotDisplaceOtherMessages) {
   UplinkSchedule schedule;
   int admitted_count = 0;
   for (GridTime now = start_time; now < start_time + 10s; now += 1ms) {

@@ -35,6 +35,26 @@ TEST(ScenarioParser, RejectsBadSettingsWithFileLineAndCause) {
   expect_error("[servers]\nconcentrator_count = 33", "line 3: concentrator_count must be");
 }
 
+TEST(ScenarioParser, RejectsALinkThatIsTooSlowForASubstation) {
+  const std::string settings = "duration_s = 20\n[system]\nlink_kbit_s = 64\n";
+  Grid grid = *parse_text("[system]\nlink_kbit_s = 48").grid;
+  const auto parse_with_grid = [&](const std::string& text) {
+    parse_scenario(text, "case.toml", std::make_shared<Grid>(grid));
+  };
+  for (std::size_t unit = 1; unit < 6; ++unit) {
+    grid.units[unit].bus = grid.units[0].bus;
+  }
+  EXPECT_INPUT_ERROR(
+      parse_with_grid(settings),
+      "link_kbit_s must be at least 74 for the 12 feeders and 6 meters of substation S01, got 64");
+  parse_with_grid(settings + "unit_meters = false");
+  for (std::size_t feeder = 0; feeder < 40; ++feeder) {
+    grid.feeders[feeder].substation = SubstationId{0};
+  }
+  EXPECT_INPUT_ERROR(parse_with_grid(settings + "unit_meters = false"),
+                     "at least 88 for the 40 feeders and 0 meters");
+}
+
 TEST(ScenarioParser, RejectsBadEventsWithLineAndCause) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"flood", "", "line 4: type must be one of"},
