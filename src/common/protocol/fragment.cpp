@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/protocol/outbox.hpp"
 #include "common/protocol/packing.hpp"
 
 namespace zomara {
@@ -29,8 +28,8 @@ bool is_fragment(std::string_view datagram) {
 std::optional<std::string> FragmentAssembler::add_fragment(std::string_view datagram) {
   const std::size_t size = datagram.size();
   const auto header = consume_struct<FragmentHeader>(datagram);
-  if (!header || header->index >= header->count || header->count > max_fragment_count ||
-      size > get_fragment_size(max_datagram_size, header->count)) {
+  if (!header || header->index >= header->count || header->count > max_count_ ||
+      size > get_fragment_size(max_size_, header->count)) {
     return std::nullopt;
   }
   auto partial = std::ranges::find_if(bundles_, [&](const PartialBundle& candidate) {

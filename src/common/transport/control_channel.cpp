@@ -40,7 +40,8 @@ ControlChannel::ControlChannel(const NodeConfig& config, GridTime start_time,
                                std::span<const std::uint8_t> lane_by_feeder)
     : SecureChannel(config, Channel::control, start_time, options, lane_by_feeder),
       summary_copy_count_(get_summary_copy_count(config.options)),
-      host_updates_(config) {
+      host_updates_(config),
+      next_fragmented_id_(static_cast<std::uint32_t>(to_nanoseconds(start_time))) {
   set_hosts(config);
 }
 
@@ -87,8 +88,8 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
     if (delivery == Delivery::broadcast && !limits.is_active()) {
       queue_broadcast(now, outgoing);
     } else {
-      queue_payload(now, outgoing.destination, serialized_message_,
-                    delivery == Delivery::deferrable, link_delay);
+      queue_fragments(now, outgoing.destination, serialized_message_,
+                      delivery == Delivery::deferrable, link_delay);
     }
   };
   if (limits.is_active()) {
@@ -117,30 +118,58 @@ void ControlChannel::queue_broadcast(Now now, const OutgoingMessage& outgoing) {
   const NodeId destination = outgoing.destination;
   const std::uint32_t* host_index = host_by_relay_.find_value(destination);
   if (host_index == nullptr || hosts_[*host_index].bus_nodes.empty()) {
-    return queue_payload(now, destination, serialized_message_);
+    return queue_fragments(now, destination, serialized_message_);
   }
   BroadcastHost& host = hosts_[*host_index];
-  if (std::exchange(host.last_message_number, message_number_) != message_number_) {
+  const bool is_first_relay =
+      std::exchange(host.last_message_number, message_number_) != message_number_;
+  if (is_first_relay) {
     const auto trimmed = trim_summary(outgoing.message->incident_summary(), host.feeders);
-    const std::string payload = trimmed ? trimmed->SerializeAsString() : serialized_message_;
-    for (std::size_t copy = 0; copy < std::min(summary_copy_count_, host.bus_nodes.size());
-         ++copy) {
-      queue_payload(now, host.bus_nodes[host.sent_count++ % host.bus_nodes.size()], payload);
-    }
+    host.summary = trimmed ? trimmed->SerializeAsString() : serialized_message_;
+  }
+  // A broadcast is one datagram, so each relay gets its own copy of a longer summary.
+  if (host.summary.size() > max_message_size) {
+    return queue_fragments(now, destination, host.summary);
+  }
+  for (std::size_t copy = 0;
+       is_first_relay && copy < std::min(summary_copy_count_, host.bus_nodes.size()); ++copy) {
+    queue_payload(now, host.bus_nodes[host.sent_count++ % host.bus_nodes.size()], host.summary);
+  }
+}
+
+void ControlChannel::queue_fragments(Now now, NodeId destination, std::string_view payload,
+                                     bool is_deferrable, Duration link_delay) {
+  if (payload.size() <= max_message_size || payload.size() > max_split_message_size) {
+    return queue_payload(now, destination, payload, is_deferrable, link_delay);
+  }
+  const std::size_t count = (payload.size() - 1) / max_message_part_size + 1;
+  for (const std::string& fragment : split_bundle(payload, next_fragmented_id_++, count)) {
+    queue_payload(now, destination, fragment, is_deferrable, link_delay);
   }
 }
 
 bool ControlChannel::receive_messages(Now now, const Handler& handle_message) {
   return receive_payloads(now, [&](NodeId sender, std::string_view payload) {
-    return deliver_payload(handle_message, sender, payload);
+    return deliver_fragment(handle_message, sender, payload);
   });
 }
 
 void ControlChannel::deliver_envelope(Now now, std::string_view envelope,
                                       const Handler& handle_message) {
   deliver_datagram(now, envelope, [&](NodeId sender, std::string_view payload) {
-    return deliver_payload(handle_message, sender, payload);
+    return deliver_fragment(handle_message, sender, payload);
   });
+}
+
+bool ControlChannel::deliver_fragment(const Handler& handle_message, NodeId sender,
+                                      std::string_view payload) {
+  if (!is_fragment(payload)) {
+    return deliver_payload(handle_message, sender, payload);
+  }
+  const std::optional<std::string> message =
+      assemblers_.try_emplace(sender, max_message_fragment_count, max_split_message_size)
+          .first->second.add_fragment(payload);
+  return message && (message->empty() || deliver_payload(handle_message, sender, *message));
 }
 
 bool ControlChannel::deliver_payload(const Handler& handle_message, NodeId sender,

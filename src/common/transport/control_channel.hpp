@@ -1,14 +1,17 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
+#include "common/protocol/fragment.hpp"
 #include "common/protocol/outbox.hpp"
 #include "common/transport/secure_channel.hpp"
 
 namespace zomara {
 
-/// Sends and receives `wire::Message` on a node's control port. It never blocks.
+/// Sends and receives `wire::Message` on a node's control port. It never blocks. A message that
+/// exceeds a datagram travels in fragments, and is lost with any of them.
 class ControlChannel : private SecureChannel {
  public:
   using Handler = std::function<void(NodeId sender, const wire::Message& message)>;
@@ -44,11 +47,17 @@ class ControlChannel : private SecureChannel {
     std::vector<NodeId> bus_nodes;
     std::vector<FeederId> feeders;  ///< Ascending.
     std::uint64_t last_message_number = 0;
+    std::string summary;  ///< That message, without the feeders of other hosts.
     std::size_t sent_count = 0;
   };
 
   void set_hosts(const NodeConfig& config);
   void queue_broadcast(Now now, const OutgoingMessage& outgoing);
+  /// A `payload` that fits a datagram is sent whole.
+  void queue_fragments(Now now, NodeId destination, std::string_view payload,
+                       bool is_deferrable = false, Duration link_delay = {});
+  /// `payload` may also be a whole message.
+  bool deliver_fragment(const Handler& handle_message, NodeId sender, std::string_view payload);
 
   std::size_t summary_copy_count_;
   ConfigSubscription host_updates_;
@@ -56,6 +65,8 @@ class ControlChannel : private SecureChannel {
   NodeMap<std::uint32_t> host_by_relay_;
   std::uint64_t message_number_ = 0;  ///< Of `serialized_message_`.
   std::string serialized_message_;
+  std::uint32_t next_fragmented_id_;  ///< It starts elsewhere after a restart.
+  std::map<NodeId, FragmentAssembler> assemblers_;
 };
 
 }  // namespace zomara

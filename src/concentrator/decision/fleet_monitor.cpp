@@ -284,14 +284,10 @@ void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
 }
 
 void FleetMonitor::send_summary(GridTime now, Outbox& outbox) {
-  std::optional<wire::IncidentSummary> content = islands_.make_summary();
-  if (!content) {
-    return;
-  }
   summary_start_ = summary_start_.value_or(now);
   summary_time_ = now;
   auto message = std::make_shared<wire::Message>();
-  wire::IncidentSummary& summary = *message->mutable_incident_summary() = std::move(*content);
+  wire::IncidentSummary& summary = *message->mutable_incident_summary() = islands_.make_summary();
   set_sent_time(to_nanoseconds(now), summary);
   send_to_each(relay_ids_, message, outbox);
   if (get_live_rank(summary, to_nanoseconds(now)) > 0) {

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "common/protocol/island_summaries.hpp"
-#include "common/protocol/outbox.hpp"
 
 namespace zomara {
 namespace {
@@ -12,9 +11,6 @@ constexpr float min_supplied_pu = 0.5F;
 
 /// Each costs an estimator and a part of the summary.
 constexpr std::size_t max_island_count = 8;
-
-/// The rest of a datagram holds the times of the islands and the update that forwards them.
-constexpr std::size_t max_summary_size = max_message_size - 16 * max_island_count - 32;
 
 /// Within an island that has a machine, a missing reading is interpolated.
 float get_deviation_hz(const IslandMonitor& island, BusId bus, const BusFrame& readings) {
@@ -218,14 +214,10 @@ bool IslandSet::adopt_rounds(GridTime now, const wire::IncidentSummary& summary,
   return is_adopted;
 }
 
-std::optional<wire::IncidentSummary> IslandSet::make_summary() const {
+wire::IncidentSummary IslandSet::make_summary() const {
   wire::IncidentSummary summary = monitors_.front()->make_summary();
   for (const auto& island : std::span(monitors_).subspan(1)) {
     add_island_summary(island->make_summary(), island->get_substations(), summary);
-  }
-  // Relays then decide alone, rather than follow the round of another island.
-  if (summary.islands_size() > 0 && summary.ByteSizeLong() > max_summary_size) {
-    return std::nullopt;
   }
   return summary;
 }

@@ -35,8 +35,8 @@ class IslandSet {
   /// Adopts the rounds of a summary that lists the same islands. Returns whether any covers more.
   bool adopt_rounds(GridTime now, const wire::IncidentSummary& summary, ShedLedger& ledger);
 
-  /// One summary for the relays of every island, unless it would exceed a datagram.
-  std::optional<wire::IncidentSummary> make_summary() const;
+  /// One summary for the relays of every island.
+  wire::IncidentSummary make_summary() const;
 
   /// The island with the most buses comes first.
   const Monitors& get_monitors() const { return monitors_; }

@@ -3,14 +3,11 @@
 namespace zomara {
 namespace {
 
-/// With the rest of a summary, this fills a datagram.
-constexpr std::size_t max_excluded_count = 500;
-
-/// Appends the first `max_count` of `feeders`, each as its difference from the previous one.
-void encode_feeders(std::span<const FeederId> feeders, std::size_t max_count,
+/// Appends `feeders`, each as its difference from the previous one.
+void encode_feeders(std::span<const FeederId> feeders,
                     google::protobuf::RepeatedField<std::uint32_t>& differences) {
   std::uint32_t previous_index = 0;
-  for (const FeederId feeder : feeders.first(std::min(feeders.size(), max_count))) {
+  for (const FeederId feeder : feeders) {
     differences.Add(to_index(feeder) - std::exchange(previous_index, to_index(feeder)));
   }
 }
@@ -89,9 +86,8 @@ wire::IncidentSummary make_summary(const CutSelection& selection) {
   wire::IncidentSummary summary;
   summary.mutable_round()->set_rank(selection.rank);
   summary.mutable_round()->set_amount_mw(static_cast<float>(selection.expected_mw));
-  encode_feeders(selection.stuck, max_excluded_count / 2, *summary.mutable_stuck_feeders());
-  encode_feeders(selection.excluded, max_excluded_count - summary.stuck_feeders_size(),
-                 *summary.mutable_excluded_feeders());
+  encode_feeders(selection.stuck, *summary.mutable_stuck_feeders());
+  encode_feeders(selection.excluded, *summary.mutable_excluded_feeders());
   return summary;
 }
 

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "common/protocol/fragment.hpp"
 #include "common/transport/routes.hpp"
 #include "sim/study/virtual_node.hpp"
 
@@ -11,10 +12,13 @@ namespace zomara {
 namespace {
 
 void check_message_size(NodeId sender, const wire::Message& message) {
-  if (const std::size_t size = message.ByteSizeLong(); size > max_message_size) {
-    throw std::logic_error(fmt::format(
-        "{} sent a message with body field {} of {} bytes; max_message_size is {}",
-        to_string(sender), static_cast<int>(message.body_case()), size, max_message_size));
+  // Only a summary may need fragments. Other senders divide what they send.
+  const bool has_summary = message.has_incident_summary() || message.fact_update().has_summary();
+  const std::size_t max_size = has_summary ? max_split_message_size : max_message_size;
+  if (const std::size_t size = message.ByteSizeLong(); size > max_size) {
+    throw std::logic_error(
+        fmt::format("{} sent a message with body field {} of {} bytes; the limit is {}",
+                    to_string(sender), static_cast<int>(message.body_case()), size, max_size));
   }
 }
 

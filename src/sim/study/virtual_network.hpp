@@ -33,7 +33,7 @@ class VirtualNetwork {
 
   void set_conditions(const SetNetworkConditions& conditions) { conditions_ = conditions; }
 
-  /// Sends and clears `outbox`. Throws `std::logic_error` for a message above `max_message_size`.
+  /// Sends and clears `outbox`. Throws `std::logic_error` for a message above its size limit.
   void send_messages(NodeId sender, Outbox& outbox);
 
   /// Calls `deliver(delay)` for each copy that arrives of an envelope from a relay or a meter.

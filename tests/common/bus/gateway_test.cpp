@@ -170,6 +170,20 @@ TEST_F(GatewayTest, BroadcastTakesOneDatagramForEachLaneAndArrivesOnce) {
   EXPECT_THAT(receive_shared(relays[0]), IsEmpty());
 }
 
+TEST_F(GatewayTest, SummaryThatExceedsADatagramReachesEachRelayInFragments) {
+  const MessagePointer message = make_broadcast_message(1);
+  while (message->ByteSizeLong() <= max_message_size) {
+    message->mutable_incident_summary()->add_islands()->set_sent_ns(1);
+  }
+  const std::string expected = send_to_relays(message);
+  for (BusNode& bus : buses) {
+    bus.forward_control(now);
+  }
+  for (RelayNetwork& relay : relays) {
+    EXPECT_THAT(receive_shared(relay), ElementsAre(expected));
+  }
+}
+
 TEST_F(GatewayTest, RelayReadsOnlyTheNewestBroadcastOfEachConcentratorAndNoStaleOne) {
   send_to_relays(make_broadcast_message(1), 0);
   buses[1].forward_control(now);

@@ -115,6 +115,25 @@ TEST_F(ChannelTest, CountsPayloadsThatCannotBeSent) {
   EXPECT_EQ(relay.get_counters().sent.get_count(), 0);
 }
 
+TEST_F(ChannelTest, MessageLongerThanADatagramArrivesWhole) {
+  ControlChannel concentrator(nodes.make_config(concentrator_id), now.grid);
+  for (const NodeId destination : {coordinator_id, relay_id}) {
+    ControlChannel receiver(nodes.make_config(destination), now.grid);
+    for (const int feeder_count : {1333, 1334, 1335, 1336, 10'000, int{max_feeder_count}}) {
+      const auto message = std::make_shared<wire::Message>();
+      message->mutable_incident_summary()->mutable_excluded_feeders()->Resize(feeder_count, 1);
+      Outbox outbox = {{destination, message}};
+      concentrator.send_messages(now, outbox);
+      std::vector<std::string> received;
+      while (receiver.receive_messages(now, [&](NodeId, const wire::Message& copy) {
+        received.push_back(copy.SerializeAsString());
+      })) {
+      }
+      EXPECT_TRUE(received == std::vector{message->SerializeAsString()}) << feeder_count;
+    }
+  }
+}
+
 TEST_F(ChannelTest, FanOutContinuesPastADeadPeer) {
   ControlChannel concentrator(nodes.make_config(concentrator_id), now.grid);
   SecureChannel coordinator = open_channel(coordinator_id);

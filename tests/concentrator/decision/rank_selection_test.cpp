@@ -71,6 +71,16 @@ TEST(SelectRank, ListsStuckBreakersApartFromSilentOnes) {
   EXPECT_THAT(summary.stuck_feeders(), testing::ElementsAre(1));
 }
 
+TEST(SelectRank, ListsEveryFeederThatItReplaces) {
+  std::vector<FeederState> states(10'000, silent);
+  states.insert(states.end(), 1000, stuck);
+  states.push_back(available);
+  const wire::IncidentSummary summary =
+      make_summary(select_rank(make_entries(states), {.target_mw = 10, .limit_mw = 11}).value());
+  EXPECT_EQ(summary.excluded_feeders_size(), 11'000);
+  EXPECT_EQ(summary.stuck_feeders_size(), 1000);
+}
+
 TEST(SelectRank, FillsTheRanksBelowARelaysOwnOpeningOnlyWithinTheOrderLimit) {
   auto entries = make_entries({available, available, open, available});
   entries[2].is_recent_opening = true;
