@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "common/protocol/armed_units.hpp"
 #include "common/protocol/island_summaries.hpp"
 
 namespace zomara {
@@ -57,6 +58,7 @@ void IslandSet::set_header(const wire::TableHeader& header) {
     return;
   }
   header_ = header;
+  unpack_armed_units(header_);
   *header_.mutable_unit_levels() = unit_levels_;
   for (const auto& island : monitors_) {
     island->set_header(header_, model_, frames_.empty() ? GridFrame() : frames_.back());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/protocol/armed_units.hpp"
 #include "common/protocol/routing.hpp"
 #include "common/protocol/unit_levels.hpp"
 #include "coordinator/node/model_library.hpp"
@@ -193,6 +194,7 @@ void send_table(const CoordinatorConfig& config, const CommittedState& state,
   RowBuilder builder(*config.grid, config.options, state);
   wire::TableSlice slice;
   *slice.mutable_header() = state.tables.rows.back().header();
+  pack_armed_units(*slice.mutable_header());
   std::vector<std::size_t> relay_counts(config.grid->buses.size());
   for (const Substation& substation : interleave_substations(*config.grid)) {
     std::size_t& relay_count = relay_counts[to_index(substation.bus)];

@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "common/input/grid_files.hpp"
+#include "common/protocol/armed_units.hpp"
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/node/model_library.hpp"
 #include "coordinator/node/table_slices.hpp"
@@ -289,6 +290,30 @@ TEST(ModelLibrary, ReplacesModelsWithoutLoadAtOnce) {
     library.add_models(std::make_shared<ModelSet>());
   }
   EXPECT_EQ(jobs.size(), 2);
+}
+
+TEST(TableSlices, FitADatagramWithEveryUnitArmedAndTheMostOrders) {
+  TestCluster cluster;
+  cluster.run_until_table();
+  const Coordinator& leader = cluster.get_leader();
+  CommittedState state = leader.get_state();
+  wire::TableHeader& header = *state.tables.rows.back().mutable_header();
+  header.mutable_unit_output_mw()->Resize(max_tabled_unit_count, 1);
+  for (std::uint32_t unit = 1; unit < max_unit_count; ++unit) {
+    header.add_armed_units(unit);
+  }
+  while (header.orders_size() < 13) {
+    *header.add_orders() = header.orders(0);
+  }
+  Outbox outbox;
+  send_table(leader.get_config(), state, leader.get_fleet().get_feeders(), nullptr, outbox);
+  for (const OutgoingMessage& item : outbox) {
+    EXPECT_LE(item.message->ByteSizeLong(), max_message_size);
+  }
+  wire::TableSlice slice;
+  ASSERT_TRUE(slice.ParseFromString(outbox.back().message->table_slice().slice()));
+  unpack_armed_units(*slice.mutable_header());
+  EXPECT_EQ(slice.header().SerializeAsString(), header.SerializeAsString());
 }
 
 TEST(TableSlices, OnlyRelaysBeyondTheFirstSixteenOfABusAreRedundant) {
