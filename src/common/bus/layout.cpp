@@ -59,6 +59,28 @@ std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane)
 
 }  // namespace
 
+void BusLayout::allocate_relay_pages(FeederId feeder) {
+  const auto allocate_range = [](auto& first, auto& last) {
+    allocate_shared_pages(&first,
+                          reinterpret_cast<char*>(&last + 1) - reinterpret_cast<char*>(&first));
+  };
+  const std::size_t index = to_index(feeder);
+  allocate_range(version, command_futex);
+  allocate_range(commands.at(index), commands[index]);
+  allocate_range(watchdog_times_ns[index], watchdog_times_ns[index]);
+  allocate_range(backup_commands[index], backup_commands[index]);
+  for (Lane& lane : lanes) {
+    allocate_range(lane.posted_command_bits, lane.broadcasts);
+    allocate_range(
+        lane.readings[get_reading_index(feeder, GridTime())],
+        lane.readings[get_reading_index(feeder, GridTime(int{ring_size - 1} * sample_period))]);
+  }
+  for (BackupLane& lane : backup_lanes) {
+    allocate_range(lane.is_announced, lane.posted_relay_bits);
+    allocate_range(lane.posted_breaker_bits[index], lane.posted_breaker_bits[index]);
+  }
+}
+
 void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading,
                               std::size_t lane) {
   // Readers decode the sign of a zero load, so it must agree with the flags.

@@ -36,6 +36,9 @@ struct BusLayout {
   /// A bit for each feeder.
   using PostedBits = std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1>;
 
+  /// Allocates every page that the relay of `feeder` can need at a trip.
+  void allocate_relay_pages(FeederId feeder);
+
   void write_reading(FeederId feeder, GridTime time, const Reading& reading, std::size_t lane = 0);
 
   /// Returns the reading from any lane that has it.

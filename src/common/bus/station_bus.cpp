@@ -62,6 +62,8 @@ StationBus::StationBus(std::shared_ptr<StationBusLayout> layout, std::uint32_t b
       total_read_count_(layout_->total_count),
       breaker_index_(breaker_index),
       relay_count_(std::min(relay_count, max_feeders_per_substation)) {
+  allocate_shared_pages(layout_.get(), offsetof(StationBusLayout, frames));
+  allocate_shared_pages(&layout_->frames.at(breaker_index), sizeof layout_->frames[0]);
   std::ranges::copy(layout_->frame_counts, read_counts_.begin());
 }
 

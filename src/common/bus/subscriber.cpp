@@ -29,7 +29,9 @@ BusSubscriber::BusSubscriber(const NodeConfig& config)
       wake_tree_(&layout_->wake_trees.front()),
       feeder_(to_id<FeederId>(config.self.id.index)),
       substation_feeders_(config.substation_feeders),
-      breakers_(substation_feeders_.size()) {}
+      breakers_(substation_feeders_.size()) {
+  layout_->allocate_relay_pages(feeder_);
+}
 
 std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
   wake_tree_->propagate_wake(group_index_);

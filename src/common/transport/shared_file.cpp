@@ -13,6 +13,16 @@
 
 namespace zomara {
 
+void allocate_shared_pages(void* start, std::size_t size) {
+  const std::size_t offset = reinterpret_cast<std::uintptr_t>(start) % getpagesize();
+  // Before Linux 5.14 the call fails with EINVAL, and pages are allocated at their first use.
+  if (madvise(static_cast<char*>(start) - offset, offset + size, MADV_POPULATE_WRITE) != 0 &&
+      errno != EINVAL) {
+    throw InputError("cannot allocate {} bytes in the runtime directory; free space in /dev/shm",
+                     size);
+  }
+}
+
 std::shared_ptr<void> map_shared_bytes(const std::filesystem::path& path, std::size_t size,
                                        std::uint64_t version) {
   std::error_code ignored;  // `open` reports the failure.
@@ -30,6 +40,7 @@ std::shared_ptr<void> map_shared_bytes(const std::filesystem::path& path, std::s
     throw InputError("{}: cannot map: {}", path.string(), std::strerror(errno));
   }
   std::shared_ptr<void> mapping(address, [size](void* start) { munmap(start, size); });
+  allocate_shared_pages(address, size <= max_allocated_file_size ? size : sizeof version);
 
   std::uint64_t file_version = 0;
   static_cast<std::atomic<std::uint64_t>*>(address)->compare_exchange_strong(file_version, version);
