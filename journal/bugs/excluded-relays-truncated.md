@@ -11,7 +11,6 @@ A summary for a relay host is already trimmed to that host's feeders, so fragmen
 **Options.** A shorter encoding cannot bound the size: 10,000 of 100,000 feeders need 6 kB. Parts that each cover a range of feeders would survive the loss of one,
 but a relay of an earlier release would take a part that omits it for an order to open. It counts a fragment as malformed.
 
-**Cost.** A fragmented summary is lost with any fragment, until its next repeat. Each relay of a host with over 1,200 excluded relays gets its own copy,
-and its queue holds two fragments. So from about 2,500 excluded relays on one host, that host's relays hear no summary and decide alone.
+**Cost.** A fragmented summary is lost with any fragment, until its next repeat. Each relay of a host with over 1,200 excluded relays gets its own copy.
 
 **Tests.** `SelectRank.ListsEveryFeederThatItReplaces`, `ChannelTest.MessageLongerThanADatagramArrivesWhole` and `GatewayTest.SummaryThatExceedsADatagramReachesEachRelayInFragments`.

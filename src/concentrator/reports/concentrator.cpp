@@ -136,6 +136,7 @@ class Concentrator::Implementation {
         accepted.push_back({report, feeder->has_sensor_alarm});
         trace_.add_report(*feeder);
         cache_.add_report(now.grid, report);
+        downlinks_.add_report(now.grid, report);
       }
     });
   }

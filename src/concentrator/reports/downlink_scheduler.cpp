@@ -49,6 +49,13 @@ constexpr std::size_t min_fragment_size = 450;
 /// The envelopes of a message are sealed with its first fragment, and expire.
 constexpr Duration max_fragment_span = max_stamp_error - 500ms;
 
+/// Loss alone rarely drops this many slices in a row, over this long.
+constexpr int max_unconfirmed_table_count = 4;
+constexpr Duration max_unconfirmed_time = 4s;
+
+/// This is enough for a model at the lowest rate.
+constexpr Duration whole_message_time = 120s;
+
 /// A datagram that the timer has delayed by up to this long does not delay the next one.
 constexpr Duration max_timer_delay = 5ms;
 
@@ -85,6 +92,22 @@ DownlinkScheduler::DownlinkScheduler(const Grid& grid, double link_kbit_s)
 void DownlinkScheduler::set_role(SubstationId substation, SenderRole role) {
   if (!links_.empty()) {
     links_[to_index(substation)].role = role;
+  }
+}
+
+void DownlinkScheduler::add_report(GridTime now, const Report& report) {
+  if (links_.empty()) {
+    return;
+  }
+  Downlink& link = links_[to_index(substations_[to_index(report.feeder)])];
+  if (report.table_version > link.table_version) {
+    link.table_version = report.table_version;
+    link.unconfirmed_table_count = 0;
+  } else if (link.unconfirmed_table_count >= max_unconfirmed_table_count &&
+             now - link.first_unconfirmed_time > max_unconfirmed_time) {
+    link.whole_message_end = now + whole_message_time;
+    link.table_version = {};  // Versions can go back after a store's rollback.
+    link.unconfirmed_table_count = 0;
   }
 }
 
@@ -258,8 +281,12 @@ void DownlinkScheduler::release_messages(GridTime now, Outbox& outbox) {
         Entry& entry = link.current_entry.emplace(std::move(entries.front()));
         entries.pop_front();
         entry.time = now;
+        const std::size_t count = now < link.whole_message_end ? 1 : count_fragments(entry);
         entry.fragment = {.substation = static_cast<std::uint32_t>(substation),
-                          .count = static_cast<std::uint8_t>(count_fragments(entry))};
+                          .count = static_cast<std::uint8_t>(count)};
+        if (count > 1 && entry.message->has_table_slice() && link.unconfirmed_table_count++ == 0) {
+          link.first_unconfirmed_time = now;
+        }
       }
       send_fragment(now, link, outbox);
     }

@@ -6,6 +6,7 @@
 #include "common/core/grid.hpp"
 #include "common/core/time.hpp"
 #include "common/protocol/outbox.hpp"
+#include "common/protocol/report.hpp"
 
 namespace zomara {
 
@@ -29,6 +30,10 @@ class DownlinkScheduler {
   DownlinkScheduler(const Grid& grid, double link_kbit_s);
 
   void set_role(SubstationId substation, SenderRole role);
+
+  /// A host whose relays report but take no table in fragments gets whole messages for a while. Its
+  /// bus nodes may be of a release that cannot join fragments.
+  void add_report(GridTime now, const Report& report);
 
   /// Removes the messages from `outbox[first_index]` on that must wait or are not needed.
   void hold_messages(GridTime now, std::size_t first_index, Outbox& outbox);
@@ -57,6 +62,10 @@ class DownlinkScheduler {
     std::uint32_t missing_chunk_index = 0;
     GridTime first_request_time;
     GridTime last_request_time;
+    TableVersion table_version{};     ///< The newest that a relay has reported.
+    int unconfirmed_table_count = 0;  ///< Slices that have left in fragments since then.
+    GridTime first_unconfirmed_time;
+    GridTime whole_message_end;  ///< Until then, no message travels in fragments.
     SenderRole role = SenderRole::primary;
   };
 

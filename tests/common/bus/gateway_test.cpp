@@ -180,7 +180,7 @@ TEST_F(GatewayTest, SummaryThatExceedsADatagramReachesEachRelayInFragments) {
     bus.forward_control(now);
   }
   for (RelayNetwork& relay : relays) {
-    EXPECT_THAT(receive_shared(relay), ElementsAre(expected));
+    EXPECT_TRUE(receive_datagrams(relay) == std::vector{expected});
   }
 }
 

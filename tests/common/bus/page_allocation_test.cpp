@@ -28,7 +28,7 @@ TEST_F(PageAllocation, TripNeedsNoFurtherSpaceInTheRuntimeDirectory) {
   const auto layout = map_bus_layout(directory);
   const std::int64_t block_count = count_allocated_blocks(directory);
 
-  layout->post_command({.feeder = feeder});
+  layout->post_command({.feeder = last_feeder});
   layout->backup_commands[last_feeder].back().write_value(1, {});
   queues->control_words[512] = 1;
   for (std::size_t lane = 0; lane < lane_count; ++lane) {

@@ -194,9 +194,9 @@ TEST(FrameAssembler, LimitedLinkCarriesAtMostHalfASecondOfEachSource) {
 
 TEST(FrameAssembler, SplitFramesDivideTheMetersAndNotTheirSamples) {
   FrameAssembler assembler;
-  for (int index = 0; index < 16 * 20; ++index) {
-    assembler.add_message(concentrator, {to_node(to_id<UnitId>(index % 16)),
-                                         make_reading(200 + index / 16, true).message});
+  for (int index = 0; index < 32 * 20; ++index) {
+    assembler.add_message(concentrator, {to_node(to_id<UnitId>(index % 32)),
+                                         make_reading(200 + index / 32, true).message});
   }
   const std::vector<ReportFrame> frames = take_frames(assembler);
   ASSERT_GT(frames.size(), 1);

@@ -162,6 +162,33 @@ TEST_F(DownlinkSchedulerTest, RoundPassesBetweenTheFragmentsOfATable) {
   }
 }
 
+TEST_F(DownlinkSchedulerTest, HostThatTakesNoTableInFragmentsGetsWholeOnes) {
+  Report report{.feeder = FeederId{0}};
+  const auto count_missed_tables = [&](bool can_join_fragments) {
+    int missed_count = 0;
+    for (int second = 0; second < 60; ++second, now += 1s) {
+      const auto slice = std::make_shared<wire::Message>();
+      slice->mutable_table_slice()->set_slice(std::string(900, 't'));
+      send_message(slice);
+      Outbox outbox;
+      for (Duration delay = 0ms; delay < 500ms; delay += 5ms) {
+        scheduler.release_messages(now + delay, outbox);
+      }
+      const bool is_whole = outbox.at(0).fragment.count == 1;
+      EXPECT_FALSE(is_whole && can_join_fragments);
+      if (is_whole || can_join_fragments) {
+        report.table_version = TableVersion{to_index(report.table_version) + 1};
+      } else {
+        ++missed_count;
+      }
+      scheduler.add_report(now + 500ms, report);
+    }
+    return missed_count;
+  };
+  EXPECT_EQ(count_missed_tables(true), 0);
+  EXPECT_EQ(count_missed_tables(false), 5);
+}
+
 TEST_F(DownlinkSchedulerTest, LostFragmentLosesItsMessage) {
   constexpr int message_count = 400;
   loss_percent = 20;
