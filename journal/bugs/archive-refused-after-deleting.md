@@ -9,6 +9,8 @@ deleted (2 of 2). An operator who removed the refused attempt's file would have 
 
 **Fix.** Once a trim has been accepted, the command exits 0, names its file, and adds why the rest stays. A refusal again means that nothing was deleted.
 
+The tester also saw a master's cursor limit archives for 30 days after a revision had removed that master. Only configured masters count now.
+
 **Cost.** None.
 
-**Test.** `OperatorCommands.ArchiveThatHasDeletedEntriesIsNotRefused`.
+**Tests.** `OperatorCommands.ArchiveThatHasDeletedEntriesIsNotRefused`, `Trim.WaitsOnlyForAConfiguredMaster`.

@@ -46,18 +46,25 @@ constexpr std::size_t max_queued_result_count = 65'536;
 constexpr Duration max_read_backoff = 200ms;
 
 CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& grid) {
-  return {.index = config.self.id.index,
-          .boot_id = generate_boot_id(),
-          .grid = &grid,
-          .options = config.options,
-          .server_counts = config.server_counts,
-          .sign = [current = CurrentConfig(config)](SignatureKind kind,
-                                                    std::string_view payload) mutable {
+  std::vector<std::string> master_names;
+  if (config.iec104) {
+    std::ranges::transform(config.iec104->masters, std::back_inserter(master_names),
+                           &Iec104Master::name);
+  }
+  return {
+      .index = config.self.id.index,
+      .boot_id = generate_boot_id(),
+      .grid = &grid,
+      .options = config.options,
+      .server_counts = config.server_counts,
+      .sign =
+          [current = CurrentConfig(config)](SignatureKind kind, std::string_view payload) mutable {
             // `SliceSigner` adds the signatures of slices.
             return kind == SignatureKind::table_slice
                        ? ""
                        : sign_payload(kind, payload, current.get_config().keys);
-          }};
+          },
+      .master_names = std::move(master_names)};
 }
 
 std::vector<std::string> list_coordinator_urls(const NodeConfig& config) {

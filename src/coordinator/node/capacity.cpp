@@ -17,15 +17,17 @@ constexpr std::size_t max_record_count = 10'000;
 /// About 900 kB, which fits into one transaction.
 constexpr std::size_t max_archived_outage_count = 20'000;
 
-/// The store also keeps the cursor of a master that has been removed.
 constexpr Duration max_master_absence = 30 * 24h;
 
 /// Returns the cursor of the IEC 104 master that is furthest behind, or null if none limits a trim.
 /// A full log would refuse new openings, so it is trimmed regardless.
-const wire::EventCursor* find_limiting_cursor(const StoreMirror& mirror, GridTime now) {
+const wire::EventCursor* find_limiting_cursor(const CoordinatorConfig& config,
+                                              const StoreMirror& mirror, GridTime now) {
   const wire::EventCursor* oldest = nullptr;
   for (const wire::EventCursor& cursor : mirror.get_head().event_cursors()) {
-    if (now - to_grid_time(cursor.write_ns()) < max_master_absence &&
+    const bool is_configured =
+        !config.master_names || std::ranges::count(*config.master_names, cursor.master()) > 0;
+    if (is_configured && now - to_grid_time(cursor.write_ns()) < max_master_absence &&
         (oldest == nullptr || cursor.write_ns() < oldest->write_ns())) {
       oldest = &cursor;
     }
@@ -126,15 +128,15 @@ std::optional<StreamRecord> make_closings_start(const CommittedState& state, Gri
   return {{Stream::closings, make_checkpoint_batch(state.closings, trim, now).SerializeAsString()}};
 }
 
-TrimPlan plan_trim(const TrimCommand& command, const StoreMirror& mirror, const FleetState& fleet,
-                   GridTime now) {
+TrimPlan plan_trim(const TrimCommand& command, const CoordinatorConfig& config,
+                   const StoreMirror& mirror, const FleetState& fleet, GridTime now) {
   if (command.before > now - min_trim_age) {
     return {"invalid_request",
             fmt::format("before_s must be at least {:g} s in the past.", to_seconds(min_trim_age))};
   }
   const CommittedState& state = mirror.get_state();
   const GridTime before = exclude_delayed_write(mirror.get_head(), command.before, now);
-  const wire::EventCursor* cursor = find_limiting_cursor(mirror, now);
+  const wire::EventCursor* cursor = find_limiting_cursor(config, mirror, now);
   const GridTime delivered_time =
       cursor != nullptr ? to_grid_time(cursor->write_ns()) - max_clock_skew : GridTime::max();
   const LogTrims trims =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/node/command.hpp"
+#include "coordinator/node/driver.hpp"
 #include "coordinator/state/store_mirror.hpp"
 #include "coordinator/tables/fleet_state.hpp"
 
@@ -35,7 +36,7 @@ struct TrimPlan {
   std::size_t audit_entry_count = 0;  ///< To delete with the command's own audit entry.
 };
 
-TrimPlan plan_trim(const TrimCommand& command, const StoreMirror& mirror, const FleetState& fleet,
-                   GridTime now);
+TrimPlan plan_trim(const TrimCommand& command, const CoordinatorConfig& config,
+                   const StoreMirror& mirror, const FleetState& fleet, GridTime now);
 
 }  // namespace zomara

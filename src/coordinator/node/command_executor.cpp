@@ -176,7 +176,7 @@ struct ActionVisitor {
   }
 
   void operator()(const TrimCommand& command) const {
-    TrimPlan plan = plan_trim(command, node.replica.get_mirror(), node.fleet, now);
+    TrimPlan plan = plan_trim(command, node.config, node.replica.get_mirror(), node.fleet, now);
     set_outcome(effect.outcome, plan.refusal_reason, plan.message);
     effect.records = std::move(plan.log_records);
     effect.trimmed_audit_count = plan.audit_entry_count;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct CoordinatorConfig {
   ServerCounts server_counts;
   /// `sign_payload` with this node's keys.
   std::function<std::string(SignatureKind, std::string_view payload)> sign;
+  /// The IEC 104 masters. The store also keeps the cursors of removed ones. If unset, all count.
+  std::optional<std::vector<std::string>> master_names;
 };
 
 /// Every bus's response model for one state of the grid, hashed and split into chunks. Immutable.

@@ -48,12 +48,17 @@ struct Trim : ArmedCluster {
     }
   }
 
-  /// Appends `batch` to the stored log of openings, and restarts every node.
-  void store_log_batch(stored::LogBatch batch) {
+  StoreMirror read_mirror() {
     StoreMirror mirror(grid);
     do {
       mirror.apply_read(store.apply_request(mirror.make_read()));
     } while (!mirror.is_caught_up());
+    return mirror;
+  }
+
+  /// Appends `batch` to the stored log of openings, and restarts every node.
+  void store_log_batch(stored::LogBatch batch) {
+    const StoreMirror mirror = read_mirror();
     batch.set_committed_ns(to_nanoseconds(now.grid));
     const WriteBatch records = {{Stream::log, batch.SerializeAsString()}};
     const PreparedWrite write = mirror.prepare_write(mirror.get_head(), records);
@@ -155,6 +160,22 @@ TEST_F(Trim, KeepsAWriteThatCommittedAfterTheArchiveRead) {
   EXPECT_EQ(get_state().audit.at(0).request_id(), "delayed");
   trim_old_records();
   EXPECT_NE(get_state().audit.at(0).request_id(), "delayed");
+}
+
+TEST_F(Trim, WaitsOnlyForAConfiguredMaster) {
+  wire::Message message;
+  message.mutable_event_cursor()->set_master("ems");
+  message.mutable_event_cursor()->set_write_ns(to_nanoseconds(now.grid));
+  deliver_message({Role::coordinator, 0}, message);
+  add_outages(0, 1);
+  run_for(62s);
+  const auto get_refusal = [&](const std::vector<std::string>& names) {
+    return plan_trim({now.grid - 61s}, {.master_names = names}, read_mirror(),
+                     get_leader().get_fleet(), now.grid)
+        .refusal_reason;
+  };
+  EXPECT_EQ(get_refusal({"other", "ems"}), "events_undelivered");
+  EXPECT_EQ(get_refusal({"other"}), "");
 }
 
 TEST_F(Trim, LogOfClosingsStartsAfterTheOpeningsThatAnEarlierReleaseDeleted) {

@@ -251,6 +251,16 @@ TEST(MembershipRules, ReplacementWithBootstrapDiskCountsAsLost) {
   EXPECT_THAT(find_founders({{survivor, survivor, bootstrap_disk}}), ElementsAre(0));
 }
 
+TEST(MembershipRules, DeclarationWithoutAnAcceptedLossStartsNoRenewedStore) {
+  MemberStatus kept = make_replica(2, 900);
+  kept.set_member_count(5);
+  ClusterView view{{kept, kept, std::nullopt}, {2}};
+  EXPECT_THAT(find_founders(view), IsEmpty());
+  view.accepts_data_loss = true;
+  EXPECT_THAT(find_founders(view), ElementsAre(0));
+  EXPECT_TRUE(decide_start(0, view, view).accepts_data_loss);
+}
+
 TEST(MembershipRules, SingleRestoredBackupOutranksEveryLog) {
   const MemberStatus restored = make_stopped(DiskContent::restored, 1, 1);
   EXPECT_THAT(find_founders({{make_replica(9, 900), restored, empty_disk}}), ElementsAre(1));
