@@ -99,8 +99,9 @@ export function CommandNotice({
     isRepeated.current = true;
     command.onOutcome?.();
     if (outcome.state !== "Outcome unknown") removePendingCommand(account, command);
+    if (outcome.state === "Accepted" || outcome.state === "Awaiting approval")
+      command.onAccepted?.();
     if (outcome.state !== "Accepted") return;
-    command.onAccepted?.();
     const timer = setTimeout(() => onDismiss(command), ACCEPTED_NOTICE_DURATION_MS);
     return () => clearTimeout(timer);
   }, [client, account, command, outcome, onDismiss]);

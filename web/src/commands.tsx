@@ -17,6 +17,7 @@ export interface Command {
   title: string;
   /** If present, the operator must confirm this first, and complete its required fields. */
   confirmation?: ComponentChildren;
+  /** Also called when the change has become a proposal. */
   onAccepted?: () => void;
   /** Called when sending ends, whatever the outcome. */
   onOutcome?: () => void;
@@ -65,7 +66,8 @@ function ConfirmationDialog({
           </label>
         )}
         <div class="controls">
-          <button autofocus formNoValidate>
+          {/* Enter in a field activates the first submit button. */}
+          <button autofocus type="button" onClick={() => dialog.current?.close()}>
             Cancel
           </button>
           <button value="confirm" class="primary">

@@ -31,9 +31,12 @@ export function findRepeatedCommand(
   command: Pick<PendingCommand, "path" | "body">,
   displayed: PendingCommand[],
 ) {
-  // The feeders of a preview change once the first command has acted.
+  // The feeders of a preview and the present plan change once the first command has acted.
   const encodeCommand = ({ path, body }: typeof command) =>
-    JSON.stringify([path, { ...body, previewed_feeders: undefined, note: undefined }]);
+    JSON.stringify([
+      path,
+      { ...body, previewed_feeders: undefined, plan_id: undefined, note: undefined },
+    ]);
   if (!CUMULATIVE_PATHS.includes(command.path)) return undefined;
   return loadPendingCommands(account).find(
     (pending) =>

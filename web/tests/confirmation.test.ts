@@ -111,3 +111,62 @@ test("adds one tag for an entry that is submitted twice", async () => {
   await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
   expect(new Set(cluster.commands.map((command) => command.request_id)).size).toBe(1);
 });
+
+test("names the tags that a removal's dialog says will remain", async () => {
+  const { cluster, page } = await openMockedConsole();
+  const tags = [1, 2].map((id) => ({
+    id,
+    feeder: "F1",
+    operator: "Bo",
+    note: "",
+    created_s: START_TIME_S,
+  }));
+  cluster.responses.set("/tags", { items: tags });
+  await selectPage(page, "Restore");
+  await page.getByRole("button", { name: "Remove" }).first().click();
+  await expectText(page.getByRole("dialog"), "keeps 1 other tag");
+  cluster.responses.set("/tags", { items: tags.slice(0, 1) });
+  await clickButton(page, "Confirm");
+  await expectNotice(page, "Accepted");
+  expect(cluster.commands).toMatchObject([{ tag_ids: [1], remaining_tag_ids: [2] }]);
+});
+
+test("names the plan that was shown when End now was clicked", async () => {
+  const { cluster, page } = await openMockedConsole();
+  const setPlan = (id: number, operator: string) => {
+    const lists = { tariffs: [], substations: [], open_feeders: [], failed_feeders: [] };
+    const times = { start_s: START_TIME_S, end_s: START_TIME_S + 600, slot_duration_s: 60 };
+    const amounts = { requested_mw: 5, open_mw: 0, open_count: 0 };
+    const plan = { id, operator, status: "running", ...lists, ...times, ...amounts };
+    cluster.responses.set("/rotating-outage", { total_count: 0, items: [], tariffs: [], plan });
+  };
+  setPlan(1, "Ana");
+  await selectPage(page, "Rotation");
+  await clickButton(page, "End now");
+  setPlan(2, "Bo");
+  await expectText(page.locator(".program"), "planned by Bo");
+  await clickButton(page, "Confirm");
+  await expectNotice(page, "Accepted");
+  expect(cluster.commands).toMatchObject([{ action: "end", plan_id: 1 }]);
+});
+
+test("confirms a change on Enter in its reason, and offers no second Apply for a proposal", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.commandOutcome = {
+    accepted: false,
+    reason: "awaiting_approval",
+    message: "",
+    feeders: [],
+  };
+  await selectPage(page, "Settings");
+  await page.getByLabel("Reserve credit").fill("0.5");
+  await clickButton(page, "Preview");
+  await clickButton(page, "Apply");
+  await clickButton(page, "Cancel");
+  await clickButton(page, "Apply");
+  await page.getByLabel("Reason, for the audit trail").fill("new contract");
+  await page.keyboard.press("Enter");
+  await expectNotice(page, "Awaiting approval");
+  expect(cluster.commands).toMatchObject([{ reserve_credit: 0.5, note: "new contract" }]);
+  await expect.poll(() => page.getByRole("button", { name: "Apply" }).count()).toBe(0);
+});

@@ -21,6 +21,7 @@ export class MockCluster {
   status: Partial<Status> = {};
   shouldDropCommandResponses = false;
   shouldForbidCommands = false;
+  commandOutcome: object = { accepted: true, message: "Committed.", feeders: [] };
   readonly unavailablePaths = new Set<string>();
   /** Response bodies by path, which take precedence over the generated ones. */
   readonly responses = new Map<string, object>();
@@ -61,7 +62,7 @@ export class MockCluster {
     if (index !== 1) return sendError(503, "not_leader");
     this.commands.push({ path, ...request.postDataJSON() });
     if (this.shouldDropCommandResponses) return route.abort();
-    return route.fulfill({ json: { accepted: true, message: "Committed.", feeders: [] } });
+    return route.fulfill({ json: this.commandOutcome });
   }
 
   private makeStatus(coordinator: number, access: Status["access"]): Status {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 
 #include <fmt/format.h>
 
@@ -73,6 +74,14 @@ ManualShedCommand take_manual_shed(RequestBody& body, const Grid& grid) {
   return command;
 }
 
+std::optional<std::uint64_t> take_plan_id(RequestBody& body) {
+  const std::optional<double> id = body.take_number("plan_id");
+  if (id && (*id < 0 || *id > 0x1p53 || *id != std::floor(*id))) {
+    throw InputError("plan_id must be the id of a plan, got {}", *id);
+  }
+  return id ? std::optional(static_cast<std::uint64_t>(*id)) : std::nullopt;
+}
+
 OutagePlanCommand take_outage_plan(RequestBody& body, const Grid& grid) {
   body.require_key("mw");
   const std::optional<GridTime> end_time = body.take_time("end_s");
@@ -87,7 +96,8 @@ OutagePlanCommand take_outage_plan(RequestBody& body, const Grid& grid) {
           .slot_duration = *body.take_duration(body.require_key("slot_duration_s")),
           .tariffs = body.take_tariffs("tariffs", grid),
           .substations = body.take_buses("substations", grid),
-          .should_replace = body.take_boolean("should_replace").value_or(false)};
+          .should_replace = body.take_boolean("should_replace").value_or(false),
+          .plan_id = take_plan_id(body)};
 }
 
 }  // namespace
@@ -175,7 +185,8 @@ OperatorCommand parse_outage_action(const ApiRequest& request) {
                      name);
   }
   return finish_command(
-      body, OutageActionCommand{static_cast<OutageAction>(match - outage_action_names.begin())});
+      body, OutageActionCommand{static_cast<OutageAction>(match - outage_action_names.begin()),
+                                take_plan_id(body)});
 }
 
 OperatorCommand parse_trim(const ApiRequest& request) {
@@ -194,11 +205,12 @@ OperatorCommand parse_abort(const ApiRequest& request) {
 OperatorCommand parse_tags(const ApiRequest& request) {
   RequestBody body(request);
   body.require_key("feeders");
-  return finish_command(body,
-                        TagCommand{.feeders = take_selection(body),
-                                   .is_tagged = *body.take_boolean(body.require_key("is_tagged")),
-                                   .note = body.take_text("note", max_note_size).value_or(""),
-                                   .tag_ids = body.take_ids("tag_ids", max_tag_id_count)});
+  return finish_command(
+      body, TagCommand{.feeders = take_selection(body),
+                       .is_tagged = *body.take_boolean(body.require_key("is_tagged")),
+                       .note = body.take_text("note", max_note_size).value_or(""),
+                       .tag_ids = body.take_ids("tag_ids", max_tag_id_count),
+                       .remaining_tag_ids = body.take_ids("remaining_tag_ids", max_tag_count)});
 }
 
 OperatorCommand parse_field_check(const ApiRequest& request) {

@@ -107,7 +107,8 @@ Json encode_plan(const ApiRequest& request, const wire::SwitchingState& state) {
     }
   }
   const auto encode_name = [](const std::string& name) { return name; };
-  return {{"status", get_outage_status(program, request.now.grid)},
+  return {{"id", get_plan_id(program)},
+          {"status", get_outage_status(program, request.now.grid)},
           {"stop_reason", encode_if(!program.stop_reason().empty(), program.stop_reason())},
           {"waiting", encode_wait(request.grid, find_rotating_outage_wait(context, state))},
           {"operator", program.operator_name()},

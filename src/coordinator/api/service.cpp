@@ -242,8 +242,10 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
     command.operator_name = account.name;
     command.operator_subject = account.subject;
     api::apply_change_control(settings_, account.role, command);
-    pending_commands_.push_back(
-        {id, command.request_id, command, {account.name, request.target, request.body}});
+    pending_commands_.push_back({id,
+                                 command.request_id,
+                                 command,
+                                 {account.name, account.subject, request.target, request.body}});
     return std::nullopt;
   }
   return make_unrouted_response(allowed_methods);

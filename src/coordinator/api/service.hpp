@@ -68,7 +68,7 @@ class ApiService {
     std::uint64_t id = 0;
     std::string request_id;
     std::optional<OperatorCommand> command;  ///< Empty once it has been submitted.
-    std::array<std::string, 3> content;      ///< The account's name, the target and the body.
+    std::array<std::string, 4> content;      ///< The account's name and subject, target and body.
   };
 
   struct DeferredRead {

@@ -105,7 +105,11 @@ struct ActionVisitor {
       return set_outcome(effect.outcome, "own_proposal",
                          "Another person must approve this proposal.");
     }
-    std::visit(visitor, decode_proposal(*proposal));
+    if (has_expired_inhibit(*proposal, now)) {
+      return set_outcome(effect.outcome, "proposal_outdated",
+                         "The proposed inhibit would end before it takes effect. Reject it.");
+    }
+    std::visit(visitor, decode_proposal(*proposal, now));
     if (!effect.outcome.is_accepted()) {
       return;
     }
@@ -186,7 +190,8 @@ struct ActionVisitor {
 
   void operator()(const SwitchingCommand& command) const {
     wire::SwitchingState state = node.switching;
-    const CommandOrigin origin{operator_name, to_grid_time(effect.outcome.issued_ns())};
+    const CommandOrigin origin{operator_name, to_grid_time(effect.outcome.issued_ns()),
+                               effect.outcome.operator_subject()};
     SwitchingResult result =
         apply_switching_command(command, origin, node.make_switching_context(now), state);
     if (result.is_pending &&
@@ -290,7 +295,8 @@ CommandEffect execute_command(const Observations& node, const OperatorCommand& c
   if (const auto* first =
           pending != nullptr ? pending : find_request(state.audit, command.request_id)) {
     if (first->command_hash() == effect.outcome.command_hash() &&
-        first->operator_name() == command.operator_name) {
+        first->operator_name() == command.operator_name &&
+        first->operator_subject() == command.operator_subject) {
       return {.outcome = *first, .is_pending = pending != nullptr};
     }
     return refuse_without_audit(

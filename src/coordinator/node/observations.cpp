@@ -330,6 +330,7 @@ bool Observations::add_meter_summary(GridTime now, const wire::MeterSummary& sum
 
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
   meters.follow_telemetry(now.grid, units);
+  unit_starts_.follow_units(*config.grid, units.get_state());
   if (now.grid - load_validation_time_ >= load_validation_period) {
     validate_loads(now.grid);
   }
@@ -422,7 +423,14 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   attribute_openings(switching, context);
   context.telemetry_time = units.get_state().measured_time;
   context.max_telemetry_age = units.get_max_age();
-  for (const GridIsland& island : context.islands.islands) {
+  for (GridIsland& island : context.islands.islands) {
+    for (const UnitId unit : island.units) {
+      if (unit_starts_.is_starting(unit)) {
+        island.starting_headroom_mw += std::max(
+            (*config.grid)[unit].max_mw - units.get_state().output_mw[to_index(unit)], 0.0);
+      }
+    }
+    context.starting_headroom_mw += island.starting_headroom_mw;
     context.online_capacity_mw += island.online_capacity_mw;
     context.kinetic_energy_mw_s += island.kinetic_energy_mw_s;
     context.governor_ramp_mw_per_s += island.governor_ramp_mw_per_s;

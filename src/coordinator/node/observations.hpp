@@ -17,6 +17,7 @@
 #include "coordinator/node/model_library.hpp"
 #include "coordinator/node/server_monitor.hpp"
 #include "coordinator/node/shadow_trip_queue.hpp"
+#include "coordinator/node/unit_start_monitor.hpp"
 #include "coordinator/state/replica.hpp"
 #include "coordinator/switching/context.hpp"
 #include "coordinator/switching/switching.pb.h"
@@ -112,6 +113,7 @@ struct Observations {
   void follow_islands(GridTime now);
 
   TelemetryAssembler telemetry_assembler_;
+  UnitStartMonitor unit_starts_;
   LoadValidator load_validator_;
   GridTime load_validation_time_;
   GridTime division_time_;  ///< When the grid was last seen divided.

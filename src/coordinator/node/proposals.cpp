@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "coordinator/node/settings.hpp"
 #include "coordinator/switching/repeated_field.hpp"
 
 namespace zomara {
@@ -29,6 +30,12 @@ void encode_change(const SettingsChange& change, stored::Proposal& proposal) {
 template <typename Value>
 std::optional<Value> decode_field(bool has_value, Value value) {
   return has_value ? std::optional(value) : std::nullopt;
+}
+
+/// An inhibit ends at the time that its proposal shows. Returns 0 for one that it removes.
+double get_remaining_inhibit_s(const stored::Proposal& proposal, GridTime now) {
+  const Duration age = std::max(now - to_grid_time(proposal.entry().time_ns()), Duration::zero());
+  return proposal.inhibit_duration_s() > 0 ? proposal.inhibit_duration_s() - to_seconds(age) : 0;
 }
 
 }  // namespace
@@ -61,7 +68,11 @@ std::uint64_t add_proposal(const CommandAction& action, const stored::AuditEntry
   return id;
 }
 
-CommandAction decode_proposal(const stored::Proposal& proposal) {
+bool has_expired_inhibit(const stored::Proposal& proposal, GridTime now) {
+  return proposal.inhibit_duration_s() > 0 && get_remaining_inhibit_s(proposal, now) < min_period_s;
+}
+
+CommandAction decode_proposal(const stored::Proposal& proposal, GridTime now) {
   std::vector<FeederId> feeders;
   for (const std::uint32_t index : proposal.entry().feeders()) {
     feeders.push_back(FeederId{index});
@@ -75,7 +86,7 @@ CommandAction decode_proposal(const stored::Proposal& proposal) {
           decode_field(proposal.has_continuity_price(), proposal.continuity_price()),
       .is_protected = decode_field(proposal.has_is_protected(), proposal.is_protected()),
       .inhibit_duration_s =
-          decode_field(proposal.has_inhibit_duration_s(), proposal.inhibit_duration_s()),
+          decode_field(proposal.has_inhibit_duration_s(), get_remaining_inhibit_s(proposal, now)),
       .should_rotate = proposal.should_rotate(),
       .rotation_period_s =
           decode_field(proposal.has_rotation_period_s(), proposal.rotation_period_s()),

@@ -23,7 +23,10 @@ inline GridTime get_expiry_time(const stored::Proposal& proposal) {
 std::uint64_t add_proposal(const CommandAction& action, const stored::AuditEntry& entry,
                            stored::Settings& settings);
 
-CommandAction decode_proposal(const stored::Proposal& proposal);
+/// True if too little of the proposed inhibit remains for it to take effect.
+bool has_expired_inhibit(const stored::Proposal& proposal, GridTime now);
+
+CommandAction decode_proposal(const stored::Proposal& proposal, GridTime now);
 
 /// Removes the proposals that have expired, and the one with `id`.
 void remove_proposals(GridTime now, stored::Settings& settings, std::uint64_t id = 0);

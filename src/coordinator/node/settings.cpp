@@ -13,8 +13,6 @@ namespace zomara {
 namespace {
 
 constexpr double max_continuity_price = 1e9;
-/// Longer than the activation delay, so that each inhibit and rotation takes effect.
-constexpr double min_period_s = 60;
 constexpr double max_period_s = 366 * 24 * 3600;
 
 /// A smaller shortfall of the fixed stages is rounding.

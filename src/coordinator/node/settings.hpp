@@ -12,6 +12,9 @@
 
 namespace zomara {
 
+/// Longer than the activation delay, so that each inhibit and rotation takes effect.
+inline constexpr double min_period_s = 60;
+
 /// Whether an operator's protection or inhibit of a feeder is in force.
 enum class BlockState : std::uint8_t {
   none,

@@ -47,15 +47,21 @@ std::string describe_tags(const Grid& grid, const wire::SwitchingState& state,
 }
 
 /// Returns a refusal unless `command` identifies a tag of each feeder that has one.
-std::optional<SwitchingResult> check_removal(const TagCommand& command,
-                                             const std::string& operator_name, const Grid& grid,
-                                             const wire::SwitchingState& state) {
+std::optional<SwitchingResult> check_removal(const TagCommand& command, const CommandOrigin& origin,
+                                             const Grid& grid, const wire::SwitchingState& state) {
   std::set<std::uint64_t> unmatched_ids(command.tag_ids.begin(), command.tag_ids.end());
+  std::set<std::uint64_t> missing_ids(command.remaining_tag_ids.begin(),
+                                      command.remaining_tag_ids.end());
   for (const FeederId feeder : command.feeders) {
     const auto tags = get_feeder_tags(state, feeder);
     for (const wire::DoNotCloseTag& tag : tags) {
       unmatched_ids.erase(tag.id());
-      if (command.tag_ids.empty() && (tags.size() > 1 || tag.operator_name() != operator_name)) {
+      if (std::ranges::count(command.tag_ids, tag.id()) == 0 && !command.tag_ids.empty()) {
+        missing_ids.erase(tag.id());
+      }
+      const bool is_own = tag.operator_name() == origin.operator_name &&
+                          tag.operator_subject() == origin.operator_subject;
+      if (command.tag_ids.empty() && (tags.size() > 1 || !is_own)) {
         const auto is_on_feeder = [&](const auto& other) { return other.feeder() == tag.feeder(); };
         return make_refusal("tag_id_required",
                             fmt::format("Give the id of the tag to remove. Present: {}.",
@@ -64,11 +70,17 @@ std::optional<SwitchingResult> check_removal(const TagCommand& command,
       }
     }
   }
-  if (unmatched_ids.empty()) {
-    return std::nullopt;
+  if (!unmatched_ids.empty()) {
+    return make_refusal("tag_not_found", fmt::format("None of the named feeders has tag {}.",
+                                                     *unmatched_ids.begin()));
   }
-  return make_refusal("tag_not_found",
-                      fmt::format("None of the named feeders has tag {}.", *unmatched_ids.begin()));
+  if (!missing_ids.empty()) {
+    return make_refusal(
+        "preview_changed",
+        fmt::format("Nothing was removed, because tag {} would not remain. Check the tags again.",
+                    *missing_ids.begin()));
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -93,7 +105,7 @@ void skip_tag_ids(GridTime time, wire::SwitchingState& state) {
       std::max<std::uint64_t>(state.last_tag_id(), time.time_since_epoch() / 1ms));
 }
 
-SwitchingResult add_tags(const TagCommand& command, const std::string& operator_name,
+SwitchingResult add_tags(const TagCommand& command, const CommandOrigin& origin,
                          const SwitchingContext& context, wire::SwitchingState& state) {
   const std::set<FeederId> feeders(command.feeders.begin(), command.feeders.end());
   // A crew relies on an accepted tag, and an order that has been sent cannot be recalled.
@@ -114,7 +126,8 @@ SwitchingResult add_tags(const TagCommand& command, const std::string& operator_
   for (const FeederId feeder : feeders) {
     wire::DoNotCloseTag& tag = *tags.Add();
     tag.set_feeder(to_index(feeder));
-    tag.set_operator_name(operator_name);
+    tag.set_operator_name(origin.operator_name);
+    tag.set_operator_subject(origin.operator_subject);
     tag.set_note(command.note);
     tag.set_created_ns(to_nanoseconds(context.now));
   }
@@ -129,10 +142,10 @@ SwitchingResult add_tags(const TagCommand& command, const std::string& operator_
                                      format_note(command.note)));
 }
 
-SwitchingResult remove_tags(const TagCommand& command, const std::string& operator_name,
+SwitchingResult remove_tags(const TagCommand& command, const CommandOrigin& origin,
                             const SwitchingContext& context, wire::SwitchingState& state) {
   const Grid& grid = *context.grid;
-  if (auto refusal = check_removal(command, operator_name, grid, state)) {
+  if (auto refusal = check_removal(command, origin, grid, state)) {
     return *refusal;
   }
   const std::set<FeederId> feeders(command.feeders.begin(), command.feeders.end());
@@ -201,6 +214,16 @@ GridTime find_field_check_time(const wire::SwitchingState& state, SubstationId s
   const auto check =
       std::ranges::find(state.field_checks(), to_index(substation), &wire::FieldCheck::substation);
   return check == state.field_checks().end() ? GridTime() : to_grid_time(check->checked_ns());
+}
+
+bool is_found_closed(FeederId feeder, const SwitchingContext& context,
+                     const wire::SwitchingState& state) {
+  return !context[feeder].is_known &&
+         std::ranges::any_of(state.field_checks(), [&](const wire::FieldCheck& check) {
+           return check.substation() == to_index((*context.grid)[feeder].substation) &&
+                  to_grid_time(check.checked_ns()) > context[feeder].read_time &&
+                  std::ranges::count(check.open_feeders(), to_index(feeder)) == 0;
+         });
 }
 
 std::vector<FeederId> list_unconfirmed_openings(const SwitchingContext& context,

@@ -21,15 +21,19 @@ void assign_tag_ids(wire::SwitchingState& state);
 /// Advances the ids past those of every tag added before `time`, even if the store has lost it.
 void skip_tag_ids(GridTime time, wire::SwitchingState& state);
 
-SwitchingResult add_tags(const TagCommand& command, const std::string& operator_name,
+SwitchingResult add_tags(const TagCommand& command, const CommandOrigin& origin,
                          const SwitchingContext& context, wire::SwitchingState& state);
 
-SwitchingResult remove_tags(const TagCommand& command, const std::string& operator_name,
+SwitchingResult remove_tags(const TagCommand& command, const CommandOrigin& origin,
                             const SwitchingContext& context, wire::SwitchingState& state);
 
 /// Replaces the substation's previous field check.
 SwitchingResult record_field_check(const FieldCheckCommand& command, const CommandOrigin& origin,
                                    const SwitchingContext& context, wire::SwitchingState& state);
+
+/// True if a field check has found `feeder` closed since a relay last read it.
+bool is_found_closed(FeederId feeder, const SwitchingContext& context,
+                     const wire::SwitchingState& state);
 
 /// Returns the feeders that a field check found open and that a relay last read as closed. They
 /// enter the log only once a relay reads their counters, because a field check can be corrected and

@@ -19,6 +19,7 @@ inline constexpr std::size_t max_note_size = 200;
 struct CommandOrigin {
   std::string operator_name;
   GridTime issue_time;  ///< Of the first attempt. A failover can delay a command for seconds.
+  std::string operator_subject;  ///< As in `Account`. Two people can share a name.
 };
 
 /// With no field set, restores every shed feeder. Each field narrows that.
@@ -56,9 +57,10 @@ struct OutagePlanCommand {
   std::optional<GridTime> start_time;    ///< The default is now.
   std::variant<GridTime, Duration> end;  ///< A time, or a duration from the start.
   Duration slot_duration{};
-  std::vector<std::string> tariffs;  ///< Empty means all.
-  std::vector<BusId> substations;    ///< Ascending. Empty means all.
-  bool should_replace = false;       ///< It takes over the running plan's open feeders.
+  std::vector<std::string> tariffs;      ///< Empty means all.
+  std::vector<BusId> substations;        ///< Ascending. Empty means all.
+  bool should_replace = false;           ///< It takes over the running plan's open feeders.
+  std::optional<std::uint64_t> plan_id;  ///< Of the plan that the operator means to replace.
 };
 
 enum class OutageAction : std::uint8_t {
@@ -74,6 +76,7 @@ inline constexpr std::array<std::string_view, 4> outage_action_names = {"suspend
 
 struct OutageActionCommand {
   OutageAction action{};
+  std::optional<std::uint64_t> plan_id;  ///< Of the plan that the operator saw.
 };
 
 /// Adds a do-not-close tag to each of `feeders`, beside any that it has, or removes tags.
@@ -83,6 +86,8 @@ struct TagCommand {
   std::string note;
   /// The tags to remove. If empty, each feeder's only tag, which the same operator must have added.
   std::vector<std::uint64_t> tag_ids;
+  /// The tags that the operator expects to remain after a removal.
+  std::vector<std::uint64_t> remaining_tag_ids;
 };
 
 /// States that every breaker of an unreachable substation was inspected on site.

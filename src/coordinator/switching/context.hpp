@@ -64,7 +64,8 @@ struct SwitchingContext {
   double kinetic_energy_mw_s = 0;
   GridTime telemetry_time;  ///< When those three were measured.
   Duration max_telemetry_age{};
-  double largest_output_mw = 0;  ///< Of an online unit.
+  double largest_output_mw = 0;     ///< Of an online unit.
+  double starting_headroom_mw = 0;  ///< The unloaded capacity of the units on their start ramps.
 
   double frequency_hz = 0;               ///< The newest mean frequency.
   double rocof_hz_per_s = 0;             ///< Over the last half second.

@@ -84,7 +84,7 @@ std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
                                           const wire::SwitchingState& state) {
   std::vector<OpenFeeder> feeders;
   for (auto feeder = context.ranking.rbegin(); feeder != context.ranking.rend(); ++feeder) {
-    if (context[*feeder].breaker.is_open) {
+    if (context[*feeder].breaker.is_open && !is_found_closed(*feeder, context, state)) {
       feeders.push_back({*feeder, find_exclusion(*feeder, context, state)});
     }
   }

@@ -27,9 +27,6 @@ constexpr Duration max_log_delay = 3s;
 /// Rounds for a loss can follow its first opening for this long.
 constexpr Duration max_incident_time = 10s;
 
-/// Frequency falls for up to this long after a restore step.
-constexpr Duration max_pickup_fall_time = 3s;
-
 /// Relays shed nothing for a step of this size.
 constexpr double max_load_switching_mw = 5;
 
@@ -37,9 +34,9 @@ constexpr double max_load_switching_mw = 5;
 /// of the fall declines to zero over `max_pickup_fall_time`, so the dip is the initial rate for
 /// half of that time. Governors with a ramp R limit it to the amplitude of their swing, P / sqrt(M
 /// R).
-double compute_max_pickup_mw(const SwitchingContext& context) {
+double compute_max_pickup_mw(double minimum_hz, const SwitchingContext& context) {
   const double inertia_mw_s = 2 * context.kinetic_energy_mw_s;
-  return (1 - context.options.minimum_hz / context.options.nominal_hz) *
+  return (1 - minimum_hz / context.options.nominal_hz) *
          std::max(inertia_mw_s / (to_seconds(max_pickup_fall_time) / 2),
                   std::sqrt(inertia_mw_s * context.governor_ramp_mw_per_s));
 }
@@ -275,11 +272,22 @@ double get_headroom_mw(const SwitchingContext& context, const wire::SwitchingSta
   return std::max(0.0, context.online_capacity_mw - load_mw - get_spinning_reserve_mw(context));
 }
 
+bool needs_starting_unit(const std::vector<FeederId>& step, const SwitchingContext& context,
+                         const wire::SwitchingState& state) {
+  double pickup_mw = 0;
+  for (const FeederId feeder : step) {
+    pickup_mw += get_pickup_mw(context[feeder].load_mw);
+  }
+  return context.starting_headroom_mw > 0 &&
+         pickup_mw > get_headroom_mw(context, state) - context.starting_headroom_mw &&
+         pickup_mw > compute_max_pickup_mw(context.options.steady_minimum_hz, context);
+}
+
 Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
                          double load_mw) {
   const double headroom_mw = get_headroom_mw(context, state);
   const double pickup_mw = get_pickup_mw(load_mw);
-  if (const double max_mw = compute_max_pickup_mw(context);
+  if (const double max_mw = compute_max_pickup_mw(context.options.minimum_hz, context);
       max_mw < pickup_mw && pickup_mw <= headroom_mw) {
     return {.name = "headroom",
             .refusal_reason = "no_headroom",

@@ -12,6 +12,9 @@ namespace zomara {
 
 inline constexpr Duration steady_hold_time = 30s;
 
+/// Frequency falls for up to this long after a restore step.
+inline constexpr Duration max_pickup_fall_time = 3s;
+
 /// A reclosed feeder is assumed to draw this multiple of the load that it had when it opened.
 inline constexpr double cold_load_factor = 1.3;
 
@@ -53,6 +56,11 @@ Interlock check_telemetry_fresh(const SwitchingContext& context);
 /// reserve.
 Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
                          double load_mw);
+
+/// True if only the governor of a unit on its start ramp could carry `step`, and frequency would
+/// leave the steady band before it does.
+bool needs_starting_unit(const std::vector<FeederId>& step, const SwitchingContext& context,
+                         const wire::SwitchingState& state);
 
 /// Returns every condition for closing a feeder that carried `next_load_mw`.
 std::vector<Interlock> check_closing_interlocks(const SwitchingContext& context,

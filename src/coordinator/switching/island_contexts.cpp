@@ -14,6 +14,7 @@ SwitchingContext restrict_context(SwitchingContext context, std::size_t island_i
   std::erase_if(context.ranking, [&](FeederId id) { return !context.has_feeder(id); });
   context.online_capacity_mw = island.online_capacity_mw;
   context.generation_mw = island.generation_mw;
+  context.starting_headroom_mw = island.starting_headroom_mw;
   context.kinetic_energy_mw_s = island.kinetic_energy_mw_s;
   context.governor_ramp_mw_per_s = island.governor_ramp_mw_per_s;
   context.frequency_hz = island.frequency_hz;

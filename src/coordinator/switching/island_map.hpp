@@ -20,6 +20,7 @@ struct GridIsland {
   // The rest are as in `SwitchingContext`.
   double online_capacity_mw = 0;
   double generation_mw = 0;
+  double starting_headroom_mw = 0;
   double kinetic_energy_mw_s = 0;
   double governor_ramp_mw_per_s = 0;
   double frequency_hz = 0;

@@ -135,13 +135,16 @@ void update_outage_group(const SwitchingContext& context, wire::SwitchingState& 
     const double limit_mw = candidate.precedence == Precedence::substitute ? minimum_mw
                             : has_tagged_feeder                            ? program.requested_mw()
                                                                            : maximum_mw;
-    if (group_mw >= limit_mw) {
+    const FeederId feeder{plan.members(candidate.member_index).feeder()};
+    const double load_mw = get_member_load_mw(feeder, plan, context);
+    const bool is_tagged = candidate.precedence == Precedence::tagged_open;
+    if (group_mw >= limit_mw || (!is_tagged && leaves_tolerance(group_mw - program.requested_mw(),
+                                                                load_mw, plan.tolerance_mw()))) {
       break;
     }
-    has_tagged_feeder |= candidate.precedence == Precedence::tagged_open;
-    const FeederId feeder{plan.members(candidate.member_index).feeder()};
+    has_tagged_feeder |= is_tagged;
     plan.add_group(to_index(feeder));
-    group_mw += get_member_load_mw(feeder, plan, context);
+    group_mw += load_mw;
   }
 }
 

@@ -49,7 +49,11 @@ OutageSchedule::OutageSchedule(const wire::SwitchingProgram& program)
     std::size_t position = positions_.back();
     for (double mw = 0; mw < rotating_mw && position < positions_.back() + cycle_.size();
          ++position) {
-      mw += members[cycle_[position % cycle_.size()]].planned_mw();
+      const double load_mw = members[cycle_[position % cycle_.size()]].planned_mw();
+      if (leaves_tolerance(mw - rotating_mw, load_mw, program.outage_plan().tolerance_mw())) {
+        break;
+      }
+      mw += load_mw;
     }
     positions_.push_back(position);
   }

@@ -17,6 +17,12 @@ GridTime get_slot_start(const wire::OutagePlan& plan, std::size_t slot_index);
 /// Returns nothing before the plan's start and from its end.
 std::optional<std::size_t> find_slot_index(const wire::OutagePlan& plan, GridTime time);
 
+/// True if a group whose load exceeds the amount by `excess_mw` is within `tolerance_mw` of it, and
+/// would not be with a further feeder of `load_mw`.
+inline bool leaves_tolerance(double excess_mw, double load_mw, double tolerance_mw) {
+  return excess_mw >= -tolerance_mw && excess_mw + load_mw > tolerance_mw;
+}
+
 /// The groups of the notice list. They follow from the loads and prices at the plan's acceptance,
 /// so they never change. Prices that the amount needs entirely are in every group. The members of
 /// the next price form a cycle, of which each slot takes the next ones, so their numbers of slots

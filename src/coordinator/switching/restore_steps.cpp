@@ -92,7 +92,8 @@ GridTime find_last_closing_time(const SwitchingContext& context,
 }
 
 /// A step follows `step_interval` and `reclose_dead_time`, once frequency is in the inner half of
-/// the band, which leaves room for its dip. The first step needs no such margin.
+/// the band, which leaves room for its dip. Units that lag behind the last step show as a fall,
+/// which must not leave that half either. The first step needs no such margin.
 std::optional<ProgramWait> find_settling_wait(bool is_first_step, const SwitchingContext& context,
                                               const wire::SwitchingState& state) {
   const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
@@ -106,11 +107,23 @@ std::optional<ProgramWait> find_settling_wait(bool is_first_step, const Switchin
                        fmt::format("Waiting for frequency to rise from {:.3f} to {:g} Hz.",
                                    context.frequency_hz, minimum_hz)};
   }
+  if (!is_first_step &&
+      context.frequency_hz + context.rocof_hz_per_s * to_seconds(max_pickup_fall_time) <
+          minimum_hz) {
+    return ProgramWait{
+        "frequency",
+        fmt::format("Waiting for generation to follow: frequency is falling at {:.3f} Hz/s.",
+                    -context.rocof_hz_per_s)};
+  }
   if (context.now < find_last_closing_time(context, state) + step_interval) {
     return ProgramWait{"step_interval",
                        fmt::format("Waiting {} s between steps.", step_interval / 1s)};
   }
   return std::nullopt;
+}
+
+ProgramWait make_unit_start_wait() {
+  return {"unit_start", "Waiting for a starting unit to take load or to end its ramp."};
 }
 
 /// A breaker can open just before the request, while its report is still in transit.
@@ -180,8 +193,12 @@ ProgramWait make_interlock_wait(const Interlock& interlock) {
           interlock.feeders};
 }
 
-std::optional<ProgramWait> find_closing_wait(const SwitchingContext& context,
+std::optional<ProgramWait> find_closing_wait(const std::vector<FeederId>& step,
+                                             const SwitchingContext& context,
                                              const wire::SwitchingState& state) {
+  if (needs_starting_unit(step, context, state)) {
+    return make_unit_start_wait();
+  }
   std::optional<ProgramWait> wait = find_old_table_wait(context, state);
   return wait ? wait : find_settling_wait(/*is_first_step=*/false, context, state);
 }
@@ -226,6 +243,10 @@ std::optional<ProgramWait> find_island_wait(const SwitchingContext& context,
   if (candidates.empty() && !feeders.all.empty()) {
     return ProgramWait{"feeders_unavailable",
                        "Waiting for the remaining feeders' relays to return.", feeders.all};
+  }
+  if (program.switched_count() > 0 &&
+      needs_starting_unit(select_step(candidates, program, context, state), context, state)) {
+    return make_unit_start_wait();
   }
   // Recent steps count twice in part, so the headroom may still grow.
   if (std::ranges::any_of(state.recent_pickups(),

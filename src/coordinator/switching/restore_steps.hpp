@@ -21,7 +21,8 @@ std::vector<FeederId> limit_closing_step(const std::vector<FeederId>& candidates
 ProgramWait make_interlock_wait(const Interlock& interlock);
 
 /// Returns what, besides the interlocks, delays a closing step that answers no request.
-std::optional<ProgramWait> find_closing_wait(const SwitchingContext& context,
+std::optional<ProgramWait> find_closing_wait(const std::vector<FeederId>& step,
+                                             const SwitchingContext& context,
                                              const wire::SwitchingState& state);
 
 /// Returns what keeps the running restore from its next step in the island of `context`.

@@ -139,7 +139,7 @@ OutageStep select_closings(const OutageProgress& progress, const SwitchingContex
     return {};
   }
   std::optional<ProgramWait> wait = find_interlock_wait(context, state, feeders);
-  wait = wait ? wait : find_closing_wait(context, state);
+  wait = wait ? wait : find_closing_wait(feeders, context, state);
   return wait ? OutageStep{std::move(wait)}
               : OutageStep{.feeders = std::move(feeders), .is_close = true};
 }

@@ -123,6 +123,17 @@ std::optional<SwitchingResult> find_delay_refusal(const wire::OutagePlan& plan,
       fmt::format("This command was delayed, and a {} has occurred since it was issued.", event));
 }
 
+std::optional<SwitchingResult> find_plan_refusal(std::optional<std::uint64_t> plan_id,
+                                                 const wire::SwitchingProgram& current) {
+  if (!plan_id || !is_running(current) || *plan_id == get_plan_id(current)) {
+    return std::nullopt;
+  }
+  return make_refusal(
+      "preview_changed",
+      fmt::format("The present rotating outage is another plan, by {}. Check it first.",
+                  current.operator_name()));
+}
+
 void record_confirmation(const CommandOrigin& origin, GridTime now, wire::OutagePlan& plan) {
   plan.set_confirmed_ns(to_nanoseconds(now));
   plan.set_confirmation_delay_ns((now - origin.issue_time).count());
@@ -139,10 +150,14 @@ SwitchingResult start_rotating_outage(const OutagePlanCommand& command, const Co
   program.set_requested_mw(command.mw);
   wire::OutagePlan& plan = *program.mutable_outage_plan();
   set_times(command, context.now, plan);
+  plan.set_tolerance_mw(outage_tolerance_share * command.mw);
   record_confirmation(origin, context.now, plan);
   add_members(command, context, state, plan);
   if (const std::size_t count = OutageSchedule(program).count_notices(); count > max_notice_count) {
     throw InputError("the notice list has {} rows; the limit is {}", count, max_notice_count);
+  }
+  if (auto refusal = find_plan_refusal(command.plan_id, current)) {
+    return std::move(*refusal);
   }
   if (is_running(current) && !command.should_replace) {
     return make_refusal("outage_in_progress",
@@ -177,6 +192,9 @@ SwitchingResult apply_outage_action(const OutageActionCommand& command, const Co
   if (!is_running(state.rotating_outage())) {
     return make_refusal("no_rotating_outage", "No rotating outage is planned or running.");
   }
+  if (auto refusal = find_plan_refusal(command.plan_id, state.rotating_outage())) {
+    return std::move(*refusal);
+  }
   wire::SwitchingProgram& program = *state.mutable_rotating_outage();
   wire::OutagePlan& plan = *program.mutable_outage_plan();
   const int open_count = plan.held_openings_size();
@@ -204,6 +222,10 @@ SwitchingResult apply_outage_action(const OutageActionCommand& command, const Co
     return make_acceptance("Rotating outage resumed.");
   }
   plan.set_end_ns(std::min(plan.end_ns(), plan.confirmed_ns()));
+  if (plan.start_ns() > plan.end_ns()) {
+    plan.set_start_ns(plan.end_ns());
+    plan.set_has_immediate_start(true);
+  }
   withdraw_orders(program, state);
   return make_acceptance(
       fmt::format("Ending the rotating outage. Feeders to close: {}.", open_count));

@@ -9,6 +9,11 @@
 
 namespace zomara {
 
+/// A replacement keeps the id of its program, but has a new one of these.
+inline std::uint64_t get_plan_id(const wire::SwitchingProgram& program) {
+  return Duration(program.started_ns()) / 1ms;
+}
+
 /// Throws `InputError` for times or a selection outside the limits, before it changes `state`.
 SwitchingResult start_rotating_outage(const OutagePlanCommand& command, const CommandOrigin& origin,
                                       const SwitchingContext& context, wire::SwitchingState& state);

@@ -105,11 +105,10 @@ struct CommandVisitor {
     }
     validate_feeders(command.feeders, *context.grid);
     validate_note(command.note);
-    if (command.is_tagged && !command.tag_ids.empty()) {
-      throw InputError("tag_ids is valid only with is_tagged = false");
+    if (command.is_tagged && (!command.tag_ids.empty() || !command.remaining_tag_ids.empty())) {
+      throw InputError("tag_ids and remaining_tag_ids are valid only with is_tagged = false");
     }
-    return (command.is_tagged ? add_tags : remove_tags)(command, origin.operator_name, context,
-                                                        state);
+    return (command.is_tagged ? add_tags : remove_tags)(command, origin, context, state);
   }
 
   SwitchingResult operator()(const FieldCheckCommand& command) const {

@@ -108,5 +108,20 @@ TEST_F(ChangeControl, ProposalsAreLimitedAndExpire) {
   propose_change("/settings", price_change);
 }
 
+TEST_F(ChangeControl, ApprovedInhibitEndsAtTheTimeThatItsProposalShows) {
+  add_account("Eva", Access::approver, "approver");
+  const std::string path = propose_change(
+      "/settings", {{"feeders", {"F001"}}, {"inhibit_duration_s", 90'000}, {"note", "works"}});
+  const Json shown_changes = read_json("/proposals")["proposals"][0]["changes"];
+  const std::string short_path = propose_change("/settings", {{"feeders", {"F002"}},
+                                                              {"inhibit_duration_s", 65},
+                                                              {"continuity_price", 4},
+                                                              {"note", "works"}});
+  advance_time(10s);
+  EXPECT_EQ(send_as("approver", path, approval)["accepted"], true);
+  EXPECT_EQ(read_last_entry()["changes"], shown_changes);
+  EXPECT_EQ(send_as("approver", short_path, approval)["reason"], "proposal_outdated");
+}
+
 }  // namespace
 }  // namespace zomara

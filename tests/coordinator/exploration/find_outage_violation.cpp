@@ -80,9 +80,12 @@ std::string_view check_operation(const History& history, const Operation& operat
 /// `closing` followed only the orders of a restore.
 bool undoes_running_outage(const History& history, const Operation& closing) {
   const OrderSources opening = history.get_sources(find_opening(history, closing));
-  // A later plan does not take over the feeders of one that has ended.
+  // A later plan does not take over the feeders of one that has ended. A named shed takes over its
+  // own.
   return history.get_sources(closing).was_outage_running && opening.has_outage &&
          !opening.has_other_program &&
+         (closing.feeder == 2 ||
+          !has_command(history, {Event::shed_0_and_1_by_name}, GridTime(), closing.time)) &&
          std::ranges::count(history.commands, Event::plan_outage, &ClientCommand::event) == 1 &&
          !history.has_event(Event::store_rolls_back);
 }

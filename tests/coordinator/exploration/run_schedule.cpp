@@ -16,6 +16,8 @@ constexpr Duration fault_duration = 2s;
 constexpr Duration restart_delay = 1s;
 constexpr Duration retry_interval = 500ms;
 constexpr Duration bus_summary_period = 100ms;
+/// A coordinator evaluates its alarms at least this often.
+constexpr Duration alarm_period = 500ms;
 /// The backup then holds the first program with its first step.
 constexpr Duration backup_time = 140ms;
 /// Longer than a program's idle timeout and the longest fault.
@@ -122,6 +124,12 @@ class Run : TestCluster {
       }
       advance_time();
       history.has_settled = has_settled();
+    }
+    if (history.has_settled &&
+        get_leader().get_switching_state().manual_shed().status() == wire::PROGRAM_STOPPED) {
+      for (const GridTime end = now.grid + alarm_period; now.grid < end;) {
+        advance_time();
+      }
     }
     history.operations = substation_.get_operations();
     history.commands = commands_;

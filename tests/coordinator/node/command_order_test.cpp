@@ -130,5 +130,17 @@ TEST_F(DelayedCommand, WithoutAnIssueTimeUndoesNothingThatFollowedAFailover) {
   EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
 }
 
+TEST_F(DelayedCommand, RequestIdOfANamesakeIsNotRepeated) {
+  for (const std::string subject : {"1001", "2002"}) {
+    results.clear();
+    submit_command(get_leader_index(), {.request_id = "id",
+                                        .operator_name = "ana",
+                                        .action = AbortCommand{},
+                                        .operator_subject = subject});
+    run_until([&] { return !results.empty(); });
+  }
+  EXPECT_EQ(results.at(0).outcome.reason(), "request_id_reused");
+}
+
 }  // namespace
 }  // namespace zomara

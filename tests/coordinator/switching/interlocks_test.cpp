@@ -131,5 +131,14 @@ TEST_F(RestoreInterlock, FieldCheckIsRefusedForAReachableSubstationOrAnotherSubs
             "feeder F1 is not in substation S2");
 }
 
+TEST_F(RestoreInterlock, RestoreAwaitsNoFeederThatAFieldCheckFoundClosed) {
+  disconnect_substation(1);
+  ASSERT_TRUE(apply_command(FieldCheckCommand{SubstationId{1}}).is_accepted);
+  ASSERT_TRUE(apply_command(RestoreCommand{}).is_pending);
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(3, 2, 1, 0));
+  EXPECT_EQ(state.restore().status(), wire::PROGRAM_COMPLETED);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -393,5 +393,17 @@ TEST(RestoreProperty, KeepsOrderStepSizeAndReserveForRandomLoads) {
   }
 }
 
+TEST(RestorePace, WaitsWhileFrequencyFallsTowardTheEdgeOfTheBand) {
+  SwitchingFixture fixture;
+  fixture.apply_command(RestoreCommand{});
+  fixture.advance_time(500ms);
+  fixture.context.rocof_hz_per_s = -0.05;
+  fixture.advance_time(5s);
+  EXPECT_EQ(fixture.steps.size(), 1);
+  fixture.context.rocof_hz_per_s = -0.01;
+  fixture.advance_time(5s);
+  EXPECT_EQ(fixture.steps.size(), 3);
+}
+
 }  // namespace
 }  // namespace zomara

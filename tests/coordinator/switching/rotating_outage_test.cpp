@@ -340,5 +340,25 @@ TEST_F(RotatingOutage, RefusesAResumeThatWasIssuedBeforeASplit) {
   EXPECT_EQ(get_status(), wire::PROGRAM_RUNNING);
 }
 
+TEST_F(RotatingOutage, AddsNoFeederThatTakesAGroupOutOfItsTolerance) {
+  start_plan(make_plan(3.1));
+  const wire::SwitchingProgram& program = state.rotating_outage();
+  EXPECT_THAT(OutageSchedule(program).list_members(1), ElementsAre(2, 3));
+  EXPECT_THAT(list_open(), ElementsAre(0, 1));
+  context.feeders[2].load_mw = 3.05;
+  advance_time(slot_duration);
+  EXPECT_THAT(list_open(), ElementsAre(2));
+}
+
+TEST_F(RotatingOutage, EndOfAScheduledPlanDoesNotPrecedeItsStart) {
+  OutagePlanCommand plan = make_plan(3);
+  plan.start_time = context.now + 60s;
+  start_plan(plan, 1s);
+  apply_action(OutageAction::end, 1s);
+  EXPECT_EQ(get_status(), wire::PROGRAM_COMPLETED);
+  EXPECT_EQ(state.rotating_outage().outage_plan().start_ns(),
+            state.rotating_outage().outage_plan().end_ns());
+}
+
 }  // namespace
 }  // namespace zomara

@@ -53,5 +53,29 @@ TEST_F(Tags, AreNotRemovedByAnOldIdOrThatOfAnotherFeeder) {
   EXPECT_EQ(remove_tag(4, {first_id + 1, first_id + 2}).reason, "tag_not_found");
 }
 
+TEST_F(Tags, AreNotRemovedIfOneThatShouldRemainHasGone) {
+  add_tag(4);
+  add_tag(4);
+  add_tag(4);
+  EXPECT_TRUE(apply_command(
+                  TagCommand{to_feeders({4}), false, "", {first_id + 2}, {first_id, first_id + 1}})
+                  .is_accepted);
+  remove_tag(4, {first_id + 1});
+  EXPECT_EQ(
+      apply_command(TagCommand{to_feeders({4}), false, "", {first_id}, {first_id + 1}}).reason,
+      "preview_changed");
+}
+
+TEST_F(Tags, OfANamesakeNeedAnId) {
+  const auto apply_as = [&](const std::string& subject, bool is_tagged) {
+    return apply_switching_command(TagCommand{to_feeders({4}), is_tagged},
+                                   {"ana", context.now, subject}, context, state);
+  };
+  apply_as("1001", true);
+  EXPECT_EQ(apply_as("2002", false).reason, "tag_id_required");
+  EXPECT_EQ(apply_as("", false).reason, "tag_id_required");
+  EXPECT_TRUE(apply_as("1001", false).is_accepted);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -87,6 +87,15 @@ TEST_F(RestoreScenario, RebuildsTheGridAfterATotalBlackout) {
   EXPECT_NEAR(record.frequency.back().min_hz, 60, 0.1);
 }
 
+TEST_F(RestoreScenario, DoesNotOutrunAUnitOnItsStartRamp) {
+  run_scenario("starting-unit");
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+  EXPECT_NEAR(closed_mw, opened_mw, 0.5);
+  for (const IslandFrequencyRow& row : record.island_frequency) {
+    ASSERT_TRUE(row.time_s < 62 || row.min_hz > 59.76) << row.time_s;
+  }
+}
+
 TEST_F(RestoreScenario, CompletesDespiteLineFaults) {
   run_scenario("line-faults");
   EXPECT_THAT(open_feeders, testing::IsEmpty());

@@ -89,8 +89,9 @@ function PlanPreview({
 async function makePlanCommand(
   client: ApiClient,
   values: FormValues,
-  isReplacement: boolean,
+  replacedPlan: Plan | undefined,
 ): Promise<Command> {
+  const isReplacement = replacedPlan !== undefined;
   if (!values.end) throw new Error("End must be a date and a time.");
   const body: Schemas["OutagePlanRequest"] = {
     mw: parseRequiredNumber(values, amountField),
@@ -100,6 +101,7 @@ async function makePlanCommand(
     tariffs: parseOptionalNames(values.tariffs),
     substations: parseOptionalNames(values.substations),
     should_replace: isReplacement,
+    plan_id: replacedPlan?.id,
   };
   const preview = await client.readJson<Schemas["OutagePreview"]>(
     "/rotating-outage/preview",
@@ -116,17 +118,20 @@ async function makePlanCommand(
 }
 
 function ActionButton({
+  plan,
   action,
   label,
   confirmation,
 }: {
+  plan: Plan;
   action: Action;
   label: string;
   confirmation?: string;
 }) {
   const command = {
     path: "/rotating-outage/actions",
-    body: { action },
+    // A suspension is not confirmed, and stops whichever plan is switching.
+    body: { action, plan_id: confirmation ? plan.id : undefined },
     title: `Rotating outage: ${action}`,
     confirmation: confirmation && <p>{confirmation}</p>,
   };
@@ -139,16 +144,23 @@ function PlanActions({ plan }: { plan: Plan }) {
     <div class="controls">
       {plan.status === "suspended" ? (
         <ActionButton
+          plan={plan}
           key="resume"
           action="resume"
           label="Resume"
           confirmation="Switching continues with the present slot."
         />
       ) : (
-        <ActionButton key="suspend" action="suspend" label="Suspend" />
+        <ActionButton plan={plan} key="suspend" action="suspend" label="Suspend" />
       )}
-      <ActionButton action="end" label="End now" confirmation={`This closes its ${feeders}.`} />
       <ActionButton
+        plan={plan}
+        action="end"
+        label="End now"
+        confirmation={`This closes its ${feeders}.`}
+      />
+      <ActionButton
+        plan={plan}
         action="cancel"
         label="Cancel plan"
         confirmation={`This leaves its ${feeders} off until you restore them.`}
@@ -219,7 +231,9 @@ export function RotatingOutagePage() {
         </p>
         <CommandForm
           submitLabel={isReplacement ? "Replace plan" : "Plan"}
-          makeCommand={(values) => makePlanCommand(client, values, isReplacement)}
+          makeCommand={(values) =>
+            makePlanCommand(client, values, isReplacement ? plan! : undefined)
+          }
         >
           <NumberField field={amountField} />
           <TextField

@@ -20,14 +20,22 @@ function makeTagCommand(values: FormValues): Command {
 type Tag = Schemas["Tag"];
 
 function makeRemovalCommand({ id, feeder, operator, note }: Tag, tags: Tag[]): Command {
-  const otherCount = tags.filter((tag) => tag.feeder === feeder).length - 1;
+  const otherIds = tags
+    .filter((tag) => tag.feeder === feeder && tag.id !== id)
+    .map((tag) => tag.id);
+  const otherCount = otherIds.length;
   const effect =
     otherCount > 0
       ? `The feeder keeps ${formatCount(otherCount, "other tag")}.`
       : "Without it, a restore can energize the feeder.";
   return {
     path: "/tags",
-    body: { feeders: [feeder], is_tagged: false, tag_ids: [id] },
+    body: {
+      feeders: [feeder],
+      is_tagged: false,
+      tag_ids: [id],
+      remaining_tag_ids: otherCount > 0 ? otherIds : undefined,
+    },
     title: `Remove tag ${id} of ${feeder}`,
     confirmation: `${operator} placed this tag${note && ` (${note})`}. ${effect}`,
   };
