@@ -298,6 +298,10 @@ void add_shed_alarms(const Observations& node, std::vector<Alarm>& alarms) {
                                   : nullptr;
       alarm.raised_time = std::max(
           alarm.raised_time, entry != nullptr ? entry->get_opening_time() : positions[index].time);
+      if (entry != nullptr && entry->record.is_rotating_outage()) {
+        alarm.raised_time =
+            std::max(alarm.raised_time, to_grid_time(node.switching.outage_release_ns()));
+      }
     }
   }
   const bool has_open_feeder = !alarm.feeders.empty();

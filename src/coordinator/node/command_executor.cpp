@@ -119,8 +119,6 @@ struct ActionVisitor {
       return set_outcome(effect.outcome, "proposal_outdated",
                          "These settings have changed since the proposal. Reject it.");
     }
-    effect.outcome.set_kind(proposed.kind());
-    effect.outcome.set_has_system_setting(proposed.has_system_setting());
     effect.outcome.set_message(fmt::format("Proposed by {}: {}. Reason: {}. {}",
                                            proposed.operator_name(), proposed.description(),
                                            proposed.note(), effect.outcome.message()));
@@ -234,10 +232,39 @@ bool is_audit_full(const Observations& node, const OperatorCommand& command) {
          node.switching.rotating_outage().status() != wire::PROGRAM_RUNNING;
 }
 
+/// An approval is ordered against other commands as the change that it makes.
+void add_proposal_subject(const OperatorCommand& command, const stored::Settings& settings,
+                          stored::AuditEntry& entry) {
+  const auto* approval = std::get_if<ApprovalCommand>(&command.action);
+  for (const stored::Proposal& proposal : settings.proposals()) {
+    if (approval != nullptr && approval->is_approved && proposal.id() == approval->proposal_id) {
+      entry.set_kind(proposal.entry().kind());
+      entry.set_has_system_setting(proposal.entry().has_system_setting());
+      *entry.mutable_feeders() = proposal.entry().feeders();
+    }
+  }
+}
+
+/// Returns the shed of `command` if it only precedes a restore that has no answer yet, and that
+/// would have suspended it.
+const ManualShedCommand* find_suspended_shed(const Observations& node,
+                                             const OperatorCommand& command,
+                                             const stored::AuditEntry& entry) {
+  const bool precedes_restore =
+      node.switching.restore().status() == wire::PROGRAM_STARTING &&
+      std::ranges::all_of(node.switching.requests(), [&](const wire::RestoreRequest& request) {
+        return is_after_issue(entry, to_grid_time(request.issued_ns()));
+      });
+  return precedes_restore && find_superseding_audit_entry(node.get_state(), entry) == nullptr
+             ? std::get_if<ManualShedCommand>(std::get_if<SwitchingCommand>(&command.action))
+             : nullptr;
+}
+
 CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,
                                 GridTime now, CommandEffect effect) {
   const CommittedState& state = node.get_state();
   const ActionVisitor visitor{node, command.operator_name, now, effect};
+  add_proposal_subject(command, state.settings, effect.outcome);
   const stored::AuditEntry* later = find_superseding_command(state, effect.outcome);
   if (later == nullptr) {
     std::visit(visitor, command.action);
@@ -249,6 +276,10 @@ CommandEffect apply_new_command(const Observations& node, const OperatorCommand&
              find_superseding_audit_entry(state, effect.outcome) == nullptr) {
     // The later restore only suspends the shed, which would resume if that is refused.
     visitor(SwitchingCommand(AbortCommand{.keeps_restore = true}));
+  } else if (const ManualShedCommand* shed = find_suspended_shed(node, command, effect.outcome)) {
+    ManualShedCommand suspended = *shed;
+    suspended.precedes_restore = true;
+    visitor(SwitchingCommand(suspended));
   } else if (later->trimmed_before_ns() > std::max<std::int64_t>(effect.outcome.issued_ns(), 0)) {
     set_outcome(effect.outcome, "superseded",
                 "This command is older than an archive of the audit trail, so it was not executed "

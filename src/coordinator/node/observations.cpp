@@ -49,6 +49,9 @@ void add_last_opening(FeederId feeder, const FleetState& fleet, const CommittedS
       result.load_mw =
           find_opening_load(state.tables, *entry).value_or(OpeningLoad{status.load_mw}).mw;
     }
+  } else if (const LedgerEntry* archived =
+                 state.outages.find_archived_entry(feeder, status.breaker.operation_count)) {
+    result.opening_time = fleet.bound_event_time(archived->start_time, context.now);
   }
   if (status.breaker.is_open && result.load_mw == 0) {
     result.load_mw = (*context.grid)[feeder].peak_mw;

@@ -60,6 +60,8 @@ bool rewind_switching_state(GridTime now, wire::SwitchingState& state) {
                        [&](std::int64_t now_ns) { state.set_last_step_ns(now_ns); });
   rewinder.rewind_time(state.last_closing_ns(),
                        [&](std::int64_t now_ns) { state.set_last_closing_ns(now_ns); });
+  rewinder.rewind_time(state.outage_release_ns(),
+                       [&](std::int64_t now_ns) { state.set_outage_release_ns(now_ns); });
   for (wire::RecentPickup& pickup : *state.mutable_recent_pickups()) {
     rewinder.rewind_time(pickup.time_ns(),
                          [&](std::int64_t now_ns) { pickup.set_time_ns(now_ns); });

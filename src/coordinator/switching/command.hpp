@@ -47,6 +47,7 @@ struct ManualShedCommand {
   /// If either is set, only these open. Both are in ascending order.
   std::vector<FeederId> feeders;
   std::vector<BusId> substations;
+  bool precedes_restore = false;  ///< The leader sets it if a starting restore was issued later.
 
   bool has_selection() const { return !feeders.empty() || !substations.empty(); }
 };

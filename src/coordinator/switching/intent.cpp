@@ -60,6 +60,7 @@ std::vector<wire::SwitchTarget> transfer_openings(const std::vector<FeederId>& f
   if (!is_running(state.rotating_outage())) {
     return targets;
   }
+  state.set_outage_release_ns(to_nanoseconds(now));
   const std::set<FeederId> transferred(feeders.begin(), feeders.end());
   release_held_openings(transferred, now, *state.mutable_rotating_outage()->mutable_outage_plan());
   for (wire::BreakerOrder& order : *state.mutable_orders()) {

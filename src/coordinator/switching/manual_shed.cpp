@@ -119,11 +119,12 @@ ShedProgress get_progress(const wire::SwitchingProgram& program, const Switching
 
 /// Returns the shed that a new request adds to. If a restore has suspended the running one, the
 /// request countermands that restore, whose answer decides on the rest of the suspended shed.
-wire::SwitchingProgram select_program(const std::string& operator_name,
+wire::SwitchingProgram select_program(const ManualShedCommand& command,
+                                      const std::string& operator_name,
                                       const SwitchingContext& context,
                                       const wire::SwitchingState& state) {
   const wire::SwitchingProgram& current = state.manual_shed();
-  if (is_running(current) && !is_running(state.restore())) {
+  if (is_running(current) && (command.precedes_restore || !is_running(state.restore()))) {
     return current;
   }
   wire::SwitchingProgram program = make_program(operator_name, context.now, state);
@@ -252,7 +253,7 @@ SwitchingResult add_named_load(const ManualShedCommand& command, const Switching
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
                                   wire::SwitchingState& state) {
-  wire::SwitchingProgram program = select_program(operator_name, context, state);
+  wire::SwitchingProgram program = select_program(command, operator_name, context, state);
   SwitchingResult result = command.has_selection()
                                ? add_named_load(command, context, state, program)
                                : add_ranked_load(command.mw, context, state, program);
@@ -260,13 +261,19 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
     return result;
   }
   state.set_last_request_id(state.last_request_id() + 1);
-  program.mutable_shed_plan()->set_last_request_id(state.last_request_id());
+  program.mutable_shed_plan()->set_last_request_id(
+      command.precedes_restore ? state.restore().id() - 1 : state.last_request_id());
   extend_deadline(context.now, program);
   apply_event(
       program.status() == wire::PROGRAM_STARTING ? ProgramEvent::accept : ProgramEvent::resume,
       program, state);
+  if (command.precedes_restore) {
+    apply_event(ProgramEvent::suspend, program, state);
+    result.message += " A restore that was issued later ends this shed if it is accepted.";
+  } else {
+    end_restore(ProgramEvent::stop, "manual_shed", context, state);
+  }
   *state.mutable_manual_shed() = std::move(program);
-  end_restore(ProgramEvent::stop, "manual_shed", context, state);
   return result;
 }
 

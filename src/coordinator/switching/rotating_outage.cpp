@@ -194,11 +194,12 @@ void end_expired_outage(const OutageStep& step, const SwitchingContext& context,
     return order.program_id() == program.id() && order.phase() != wire::ORDER_OBEYED;
   });
   if (plan.held_openings().empty() && !has_order) {
-    end_rotating_outage(ProgramEvent::complete, {}, state);
+    end_rotating_outage(ProgramEvent::complete, {}, context.now, state);
   } else if (context.now >
              to_grid_time(std::max({plan.end_ns(), plan.confirmed_ns(), state.last_closing_ns()})) +
                  program_idle_timeout) {
-    end_rotating_outage(ProgramEvent::stop, step.wait ? step.wait->reason : "timeout", state);
+    end_rotating_outage(ProgramEvent::stop, step.wait ? step.wait->reason : "timeout", context.now,
+                        state);
   }
 }
 
@@ -221,11 +222,12 @@ bool suspend_begun_outage(std::string_view reason, GridTime now, wire::Switching
          apply_event(ProgramEvent::suspend, *state.mutable_rotating_outage(), state, reason);
 }
 
-void end_rotating_outage(ProgramEvent event, std::string_view stop_reason,
+void end_rotating_outage(ProgramEvent event, std::string_view stop_reason, GridTime now,
                          wire::SwitchingState& state) {
   if (is_running(state.rotating_outage())) {
     wire::SwitchingProgram& program = *state.mutable_rotating_outage();
     apply_event(event, program, state, stop_reason);
+    state.set_outage_release_ns(to_nanoseconds(now));
     wire::OutagePlan& plan = *program.mutable_outage_plan();
     plan.clear_members();
     plan.clear_slot_index();
@@ -257,7 +259,7 @@ void advance_rotating_outage(const std::vector<wire::BreakerOrder>& obeyed_order
     withdraw_orders(program, state);  // A retry of an opening must not outlast the plan.
   }
   if (program.status() == wire::PROGRAM_SUSPENDED && context.now >= to_grid_time(plan.end_ns())) {
-    end_rotating_outage(ProgramEvent::stop, std::string(program.stop_reason()), state);
+    end_rotating_outage(ProgramEvent::stop, std::string(program.stop_reason()), context.now, state);
   }
 }
 

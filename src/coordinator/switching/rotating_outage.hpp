@@ -18,7 +18,7 @@ double get_coverage_margin_mw(const SwitchingContext& context);
 bool suspend_begun_outage(std::string_view reason, GridTime now, wire::SwitchingState& state);
 
 /// Its feeders stay open, and a restore may close them.
-void end_rotating_outage(ProgramEvent event, std::string_view stop_reason,
+void end_rotating_outage(ProgramEvent event, std::string_view stop_reason, GridTime now,
                          wire::SwitchingState& state);
 
 /// Follows the results of `obeyed_orders`, and suspends the rotating outage after a trip.

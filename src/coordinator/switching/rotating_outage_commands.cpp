@@ -204,7 +204,7 @@ SwitchingResult apply_outage_action(const OutageActionCommand& command, const Co
         fmt::format("Rotating outage suspended. Feeders that stay open: {}.", open_count));
   }
   if (command.action == OutageAction::cancel) {
-    end_rotating_outage(ProgramEvent::abort, {}, state);
+    end_rotating_outage(ProgramEvent::abort, {}, context.now, state);
     return make_acceptance(
         fmt::format("Rotating outage cancelled. Feeders left open for a restore: {}.", open_count));
   }

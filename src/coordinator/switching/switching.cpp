@@ -138,7 +138,7 @@ void stop_rolled_back_programs(const SwitchingContext& context, wire::SwitchingS
   if (is_running(state.dead_area_opening())) {
     apply_event(ProgramEvent::stop, *state.mutable_dead_area_opening(), state, "store_rolled_back");
   }
-  end_rotating_outage(ProgramEvent::stop, "store_rolled_back", state);
+  end_rotating_outage(ProgramEvent::stop, "store_rolled_back", context.now, state);
   if (is_running(state.manual_shed())) {
     apply_event(ProgramEvent::stop, *state.mutable_manual_shed(), state, "store_rolled_back");
   }

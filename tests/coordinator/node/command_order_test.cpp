@@ -44,7 +44,20 @@ TEST_F(DelayedCommand, RestoreDoesNotStopALaterManualShed) {
 TEST_F(DelayedCommand, ManualShedDoesNotStopALaterRestoreThatHasNoAnswerYet) {
   feeders[0].obeys_close_orders = false;
   ASSERT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::unknown);
-  EXPECT_EQ(deliver_command(ManualShedCommand{10}), "superseded");
+  EXPECT_EQ(deliver_command(ManualShedCommand{10}), "");
+  run_for(2s);
+  feeders[0].obeys_close_orders = true;
+  run_for(20s);
+  EXPECT_FALSE(feeders[0].breaker.is_open);
+  EXPECT_EQ(get_leader().get_switching_state().manual_shed().stop_reason(), "restore");
+  EXPECT_TRUE(std::ranges::all_of(switch_orders, &wire::SwitchOrder::is_close));
+}
+
+TEST_F(DelayedCommand, ManualShedRunsOnceALaterRestoreIsRefused) {
+  feeders[0].obeys_close_orders = false;
+  ASSERT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::unknown);
+  EXPECT_EQ(deliver_command(ManualShedCommand{10}), "");
+  EXPECT_TRUE(run_until([&] { return !switch_orders.back().is_close(); }, 20s));
 }
 
 TEST_F(DelayedCommand, AbortDoesNotStopALaterManualShed) {
@@ -140,6 +153,38 @@ TEST_F(DelayedCommand, RequestIdOfANamesakeIsNotRepeated) {
     run_until([&] { return !results.empty(); });
   }
   EXPECT_EQ(results.at(0).outcome.reason(), "request_id_reused");
+}
+
+TEST_F(DelayedCommand, ApprovalDoesNotUndoALaterChange) {
+  execute_command(SettingsChange{{FeederId{2}}, 7});
+  submit_command(get_leader_index(), {.request_id = "proposal",
+                                      .operator_name = "eli",
+                                      .action = SettingsChange{{FeederId{2}}, 5},
+                                      .needs_approval = true});
+  run_for(1s);
+  issue_time = now.grid;
+  run_for(1s);
+  execute_command(SettingsChange{{FeederId{2}}, 7});
+  const ApprovalCommand approval{get_leader().get_state().settings.proposals(0).id(), true};
+  EXPECT_EQ(deliver_command(approval), "superseded");
+  EXPECT_EQ(execute_command(approval).status, CommandStatus::accepted);
+}
+
+TEST_F(DelayedCommand, AcknowledgementDoesNotCoverTheFeedersOfACancelledOutage) {
+  ASSERT_EQ(
+      execute_command(OutagePlanCommand{.mw = 9.9, .end = Duration(1h), .slot_duration = 30min})
+          .status,
+      CommandStatus::accepted);
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  wire::LogRecord record = open_breaker(switch_orders.back().feeder());
+  record.set_cause(wire::CAUSE_OPERATOR);
+  deliver_records({record});
+  run_for(2s);
+  issue_time = now.grid;
+  run_for(1s);
+  execute_command(OutageActionCommand{OutageAction::cancel});
+  run_for(2s);
+  EXPECT_EQ(deliver_command(AlarmAcknowledgement{"load_shed"}), "superseded");
 }
 
 }  // namespace

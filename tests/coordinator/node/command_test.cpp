@@ -169,6 +169,18 @@ TEST_F(Commands, OpeningByAnOperatorOrACrewDoesNotVoidAFieldCheck) {
   EXPECT_EQ(request_restore(), "");
 }
 
+TEST_F(Commands, OpeningKeepsItsTimeAfterAnArchiveAndARestart) {
+  const GridTime opening_time = now.grid;
+  shed_feeder_and_wait(5s);
+  feeders[0].breaker.is_open = false;
+  run_for(70s);
+  ASSERT_EQ(execute_command(TrimCommand{opening_time + 10s}).status, CommandStatus::accepted);
+  restart_all_nodes();
+  run_until_table();
+  ASSERT_THAT(get_leader().get_state().log.get_entries(), testing::IsEmpty());
+  EXPECT_EQ(get_leader().make_switching_context(now)[FeederId{0}].opening_time, opening_time);
+}
+
 TEST_F(Commands, ShedThatStopsEarlyRaisesAnAlarmUntilTheNextShed) {
   const auto count_alarms = [&] {
     return std::ranges::count(get_leader().get_alarms(), "shed_stopped", &Alarm::id);

@@ -92,7 +92,7 @@ TEST_F(RestoreScenario, DoesNotOutrunAUnitOnItsStartRamp) {
   EXPECT_THAT(open_feeders, testing::IsEmpty());
   EXPECT_NEAR(closed_mw, opened_mw, 0.5);
   for (const IslandFrequencyRow& row : record.island_frequency) {
-    ASSERT_TRUE(row.time_s < 62 || row.min_hz > 59.76) << row.time_s;
+    ASSERT_TRUE(row.frequency.time_s < 62 || row.frequency.min_hz > 59.76) << row.frequency.time_s;
   }
 }
 
