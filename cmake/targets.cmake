@@ -54,11 +54,12 @@ function(zomara_add_static_program name)
   target_link_options(${name} PRIVATE -static -Wl,--wrap=dlopen,--gc-sections)
 endfunction()
 
-# zomara_add_test(NAME [CONCURRENT] LIBRARY...) declares build/tests/NAME_test, with the CTest label
-# NAME. Test suites whose names end in RealTime start real processes, so CTest runs them alone, or
-# with CONCURRENT one for each 8 jobs.
+# zomara_add_test(NAME [CONCURRENT] [SLOW FILTER] LIBRARY...) declares build/tests/NAME_test, with
+# the CTest label NAME. Test suites whose names end in RealTime start real processes, so CTest runs
+# them alone, or with CONCURRENT one for each 8 jobs. It starts the tests that match the GoogleTest
+# pattern FILTER before all others.
 function(zomara_add_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test CONCURRENT "" "")
+  cmake_parse_arguments(PARSE_ARGV 1 test CONCURRENT SLOW "")
   set(scheduling RUN_SERIAL TRUE)
   if(test_CONCURRENT)
     set(scheduling PROCESSORS 8)
@@ -76,8 +77,13 @@ function(zomara_add_test name)
   target_link_libraries(${name}_test PRIVATE zomara_options ${test_UNPARSED_ARGUMENTS}
                         GTest::gmock_main rapidcheck)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       TEST_FILTER "-*RealTime.*" NO_PRETTY_VALUES
+                       TEST_FILTER "-*RealTime.*:${test_SLOW}" NO_PRETTY_VALUES
                        PROPERTIES LABELS ${name} ENVIRONMENT RC_PARAMS=seed=1)
+  if(test_SLOW)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         TEST_FILTER "${test_SLOW}-*RealTime.*" NO_PRETTY_VALUES
+                         PROPERTIES LABELS ${name} ENVIRONMENT RC_PARAMS=seed=1 COST 1000)
+  endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        TEST_FILTER "*RealTime.*" NO_PRETTY_VALUES
                        PROPERTIES LABELS real_time ${scheduling})

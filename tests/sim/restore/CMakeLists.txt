@@ -1,1 +1,1 @@
-zomara_add_test(restore zomara::study zomara::verdict)
+zomara_add_test(restore zomara::study zomara::verdict SLOW "*")

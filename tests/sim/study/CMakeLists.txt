@@ -1,5 +1,5 @@
 zomara_add_test(study zomara::study zomara::verdict zomara::input zomara::store zomara::sweep
-                zomara::run_report)
+                zomara::run_report SLOW "*estore*:*StaleTables*:*oscillation*")
 
 find_package(Python3 3.11 COMPONENTS Interpreter)
 if(Python3_FOUND AND NOT ZOMARA_SANITIZERS)
