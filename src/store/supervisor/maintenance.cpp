@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -260,10 +261,11 @@ void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>
   query.set_accepts_data_loss(accepts_data_loss);
   RpcClient members(config, StorePort::membership);
   ClusterView view;
+  Duration check_timeout = call_timeout;  // The first query also opens the connections.
   for (const auto deadline = Clock::now() + start_timeout; Clock::now() < deadline;) {
     // Members act on a query that names lost members, so the first one names none.
-    view.members =
-        supervisors.call_all_targets(member_status_method, MemberQuery(), member_status_timeout);
+    view.members = supervisors.call_all_targets(
+        member_status_method, MemberQuery(), std::exchange(check_timeout, member_status_timeout));
     check_declaration(query, view);
     view.members = supervisors.call_all_targets(member_status_method, query, member_status_timeout);
     // A leader that has lost its quorum keeps its role briefly, or longer beside a blocked disk.
