@@ -45,7 +45,14 @@ constexpr auto alarm_ids = std::to_array<std::string_view>({"load_shed",
                                                             "shadow_mode",
                                                             "stream_fault",
                                                             "breaker_device_fault",
-                                                            "device_host_fault"});
+                                                            "device_host_fault",
+                                                            "grid_split",
+                                                            "substations_dead",
+                                                            "unit_commanded",
+                                                            "rotating_outage_halted",
+                                                            "webhook_failing",
+                                                            "shed_stopped",
+                                                            "open_dead_stopped"});
 
 enum class Scope : std::uint8_t { system, alarm, concentrator, unit, line, feeder };
 

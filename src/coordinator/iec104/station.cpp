@@ -22,11 +22,13 @@ Station::Station(const Iec104Config& config, const PointList& points, std::strin
 
 void Station::apply_snapshot(MonotonicTime now, Snapshot snapshot) {
   close_if_unavailable(now);
+  // A master can start before the store is loaded, and so before its cursor is known.
+  const bool was_loaded = image_.get_snapshot().write_time != GridTime();
   image_.apply_snapshot(std::move(snapshot));
   std::uint64_t first_needed_number = image_.get_end_event_number();
   for (Group& group : groups_) {
     EventQueue& events = group.reporter.get_events();
-    if (!group.started_id) {
+    if (!group.started_id || !was_loaded) {
       events.follow_committed_cursor();
     }
     first_needed_number = std::min(first_needed_number, events.get_first_unacknowledged());

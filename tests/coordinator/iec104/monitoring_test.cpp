@@ -187,6 +187,23 @@ TEST_F(MonitoringTest, RestartedCoordinatorReplaysEventsAndAlarmsFromTheStore) {
   EXPECT_THAT(list_load_shed_states(other), ElementsAre(1, 0, 1, 0));
 }
 
+TEST_F(MonitoringTest, MasterThatStartsBeforeTheStoreIsLoadedGetsNoAcknowledgedEvent) {
+  TestConnection& first = open_connection(0);
+  open_breakers(0, 3);
+  run_for(70s);
+  close_connection(first);
+  open_breakers(3, 1);
+  run_for(2s);
+  is_store_available = false;
+  restart_last_server();
+  run_for(1s);
+  const TestConnection& second = open_connection(1);
+  ASSERT_TRUE(second.is_open);
+  is_store_available = true;
+  run_for(5s);
+  EXPECT_THAT(list_event_feeders(second), ElementsAre(3));
+}
+
 TEST_F(MonitoringTest, NoEventIsLostInRandomFailovers) {
   Random random(1);
   std::set<std::pair<std::uint32_t, float>> acknowledged_events;

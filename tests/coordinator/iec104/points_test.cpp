@@ -45,6 +45,19 @@ TEST(PointListTest, AddressesAreUniqueInTheLargestGrid) {
   EXPECT_EQ(points.find_address(1'100'001), std::nullopt);
 }
 
+TEST(PointListTest, AlarmsOfLaterReleasesFollowTheEarlierAddresses) {
+  const Grid grid = load_grid();
+  const PointList points(grid, 3);
+  std::uint32_t address = 237;
+  for (const char* alarm_id :
+       {"grid_split", "substations_dead", "unit_commanded", "rotating_outage_halted",
+        "webhook_failing", "shed_stopped", "open_dead_stopped"}) {
+    const std::optional<std::size_t> index = points.find_alarm(alarm_id);
+    ASSERT_TRUE(index) << alarm_id;
+    EXPECT_EQ(points[*index].address, address++);
+  }
+}
+
 TEST(PointListTest, CsvKeepsNamesAsText) {
   Grid grid = load_grid();
   grid.feeders[1].name = "=A,\"1\"";
