@@ -145,8 +145,13 @@ InputReading Subscriber::read_input(const GooseInput& input, GridTime now) const
   }
   const std::vector<DataValue>& values = entry.subscription.get_values();
   const DataAttribute& attribute = block.attributes.at(input.value.attribute);
-  const std::string_view cause =
+  std::string_view cause =
       input.quality_index ? check_quality(values.at(*input.quality_index)) : "";
+  if (entry.subscription.has_unannounced_change(input.value.attribute) ||
+      entry.subscription.has_unannounced_change(
+          input.quality_index.value_or(input.value.attribute))) {
+    cause = "is invalid: allData changed, and stNum did not";
+  }
   InputReading reading = cause.empty() ? read_value(values[input.value.attribute], attribute.type)
                                        : InputReading{.error = std::string(cause)};
   if (!reading.value) {

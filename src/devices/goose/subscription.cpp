@@ -149,11 +149,8 @@ Subscription::Result Subscription::accept_message(const ReceivedMessage& receive
   const GooseMessage& message = received.message;
   const bool is_continuous = position_ && position.continues_from(*position_);
   const bool has_other_data = !position_ || message.data != data_;
+  const bool is_same_state = is_continuous && position.state_number == position_->state_number;
   if (has_other_data) {
-    if (is_continuous && position.state_number == position_->state_number) {
-      return invalidate_values(received,
-                               {RejectionCause::malformed, "allData changed, and stNum did not"});
-    }
     try {
       std::vector<DataValue> values = decode_data_values(message);
       if (!std::ranges::equal(values, block_.attributes, {}, &DataValue::child_count,
@@ -161,14 +158,20 @@ Subscription::Result Subscription::accept_message(const ReceivedMessage& receive
         return invalidate_values(received, {RejectionCause::mismatched,
                                             "allData has another structure than the data set"});
       }
+      for (std::size_t index = 0; is_same_state && index < values.size(); ++index) {
+        if (values[index] != values_[index]) {
+          unannounced_indexes_.insert(index);
+        }
+      }
       values_ = std::move(values);
       data_ = message.data;
     } catch (const InputError& error) {
       return invalidate_values(received, {RejectionCause::malformed, error.what()});
     }
   }
+  const bool is_announced = !is_same_state && !std::exchange(unannounced_indexes_, {}).empty();
   Result result{
-      .has_changed = has_other_data || !is_continuous || !is_valid(received.time),
+      .has_changed = has_other_data || is_announced || !is_continuous || !is_valid(received.time),
       .gap_start = position_ && !is_continuous ? std::optional(arrival_time_) : std::nullopt};
   position_ = position;
   record_position(received, position);

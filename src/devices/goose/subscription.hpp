@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "devices/goose/configuration.hpp"
 
@@ -47,6 +48,11 @@ class Subscription {
   bool is_valid(GridTime now) const { return now <= expiry_; }
   /// By the index of the block's attributes. Call it only while `is_valid`.
   const std::vector<DataValue>& get_values() const { return values_; }
+  /// Whether the attribute `index` has changed without a new stNum. That is normal for one with no
+  /// trigger option, such as a time stamp, and a fault for an input.
+  bool has_unannounced_change(std::size_t index) const {
+    return unannounced_indexes_.contains(index);
+  }
   /// Whether frames have arrived only on the other network for over `device_timeout`.
   bool is_network_silent(std::size_t network_index, GridTime now) const;
 
@@ -84,6 +90,7 @@ class Subscription {
   GridTime arrival_time_;
   std::string data_;
   std::vector<DataValue> values_;
+  std::set<std::size_t> unannounced_indexes_;
   GridTime expiry_ = GridTime::min();
   std::array<Network, max_goose_interface_count> networks_;
   std::deque<Position> history_;  ///< The last accepted frame of each recent state.

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "common/core/error.hpp"
+#include "devices/scl/icd_export.hpp"
 
 namespace zomara {
 namespace {
@@ -120,6 +121,17 @@ ScdFile::ScdFile(std::string text, std::string file_name)
                          item.node().attribute("cbName")),
         item.node());
   }
+  std::set<std::string_view> gateway_names;
+  for (const pugi::xml_node ied : root.children("IED")) {
+    if (ied.attribute("manufacturer").value() == std::string_view(icd_manufacturer)) {
+      gateway_names.insert(ied.attribute("name").value());
+    }
+  }
+  for (const pugi::xpath_node& item : root.select_nodes("Communication/SubNetwork/ConnectedAP")) {
+    if (gateway_names.contains(item.node().attribute("iedName").value())) {
+      gateway_networks_.insert(item.parent());
+    }
+  }
 }
 
 pugi::xml_node ScdFile::get_server(const std::string& reference) const {
@@ -162,6 +174,13 @@ std::vector<const ControlBlock*> ScdFile::list_control_blocks(const std::string&
       blocks_.emplace(entry->second, read_control_block(server, entry->second));
     }
     blocks.push_back(&blocks_.at(entry->second));
+    const auto [first_address, last_address] =
+        addresses_.equal_range(make_address_key(server, entry->second));
+    if (std::any_of(first_address, last_address, [&](const auto& address) {
+          return gateway_networks_.contains(address.second.parent().parent());
+        })) {
+      reachable_blocks_.insert(blocks.back()->reference);
+    }
   }
   blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
   return blocks;

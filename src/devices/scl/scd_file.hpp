@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "devices/scl/data_sets.hpp"
 
@@ -16,6 +17,11 @@ class ScdFile {
   /// which is "DEVICE/NODE.OBJECT" and any attributes. They live as long as this object. A block
   /// with no address is a spare, which is an error only if there is no other.
   std::vector<const ControlBlock*> list_control_blocks(const std::string& reference);
+
+  /// Whether `block`, from `list_control_blocks`, is on a SubNetwork that has an IED of Zomara.
+  bool reaches_gateway(const ControlBlock& block) const {
+    return reachable_blocks_.contains(block.reference);
+  }
 
   /// Returns the manufacturer of the IED of `reference`.
   std::string_view get_manufacturer(const std::string& reference) const;
@@ -36,6 +42,8 @@ class ScdFile {
   std::multimap<std::string, pugi::xml_node> addresses_;     ///< GSE elements with an Address.
   std::map<pugi::xml_node, ControlIndex> controls_;          ///< By server.
   std::map<pugi::xml_node, ControlBlock> blocks_;            ///< By GSEControl element.
+  std::set<pugi::xml_node> gateway_networks_;                ///< SubNetwork elements.
+  std::set<std::string> reachable_blocks_;                   ///< References.
 };
 
 }  // namespace zomara

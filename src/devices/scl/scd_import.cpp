@@ -57,8 +57,9 @@ class ScdImporter::Resolver {
   GooseInput resolve_input(const GoosePoint& point, InputKind kind,
                            std::vector<ControlBlock>& blocks) try {
     const std::vector<Match> matches = list_matches(point);
-    const Match& match = *std::ranges::max_element(
-        matches, {}, [](const Match& item) { return item.quality_index.has_value(); });
+    const Match& match = *std::ranges::max_element(matches, {}, [&](const Match& item) {
+      return std::pair(file_.reaches_gateway(*item.block), item.quality_index.has_value());
+    });
     const DataAttribute& attribute = match.get_attribute();
     if (file_.get_manufacturer(point.reference) == icd_manufacturer) {
       throw InputError("{} is an output of Zomara", attribute.reference);

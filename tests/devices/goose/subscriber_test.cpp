@@ -246,6 +246,23 @@ TEST_F(SubscriberTest, ChangeWithoutANewStateNumberIsInvalid) {
   EXPECT_EQ(read_position().value, 0);
 }
 
+TEST_F(SubscriberTest, ChangeWithoutANewStateNumberAffectsNoOtherAttribute) {
+  const std::uint64_t state_time = message.state_time;
+  counter_bytes = "\7";
+  set_state(5, closed_bits);
+  message.state_time = state_time;
+  for (message.sequence_number = 1; message.sequence_number < 5; ++message.sequence_number) {
+    now += 1s;
+    deliver_frame();
+    EXPECT_EQ(read_position().value, 1);
+    EXPECT_FALSE(subscriber.read_input({{0, 2}}, now).value);
+  }
+  EXPECT_THAT(list_warnings(), testing::Not(testing::Contains(HasSubstr("rejected"))));
+  set_state(6, closed_bits);
+  EXPECT_TRUE(deliver_frame());
+  EXPECT_EQ(subscriber.read_input({{0, 2}}, now).value, 7);
+}
+
 TEST_F(SubscriberTest, IgnoresATestSetAndOtherVlansAndControlBlocks) {
   set_state(6, open_bits);
   header.has_simulation_bit = true;

@@ -107,6 +107,18 @@ TEST_F(ScdImportTest, TwoSubnetworksMustGiveAControlBlockOneAddress) {
   expect_errors(scd, {{">00A<", ">00B<", "BAY1CTRL/LLN0$GO$Status has two different addresses"}});
 }
 
+TEST_F(ScdImportTest, SubscribesToAPointOnTheGatewaysSubnetwork) {
+  const std::string expected = format_goose_configuration(import_points());
+  replace_text(scd, "<GSEControl ",
+               "<GSEControl name='Process' datSet='Positions' confRev='1'/><GSEControl ");
+  replace_text(scd, "<SubNetwork ",
+               "<SubNetwork name='ProcessBus'><ConnectedAP iedName='BAY1' apName='P1'>"
+               "<GSE ldInst='CTRL' cbName='Process'><Address><P type='APPID'>2001</P>"
+               "<P type='MAC-Address'>01-0C-CD-01-01-01</P></Address></GSE>"
+               "</ConnectedAP></SubNetwork><SubNetwork ");
+  EXPECT_EQ(format_goose_configuration(import_points()), expected);
+}
+
 TEST_F(ScdImportTest, AcceptsAnyDecimalForATime) {
   const std::string expected = format_goose_configuration(import_points());
   replace_text(scd, ">2<", ">+2.0<");
