@@ -9,8 +9,8 @@
 namespace zomara {
 namespace {
 
-std::map<std::string, std::string> format_files(const PowerFlowCase& source,
-                                                const ImportOptions& options, ImportNotes& notes) {
+std::map<std::string, std::string> format_files(PowerFlowCase& source, const ImportOptions& options,
+                                                ImportNotes& notes) {
   std::map<std::string, std::string> files;
   if (source.nominal_hz) {
     files["deployment.toml"] =

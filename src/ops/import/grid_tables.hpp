@@ -25,7 +25,7 @@ struct UnitTables {
   std::string dispatch;
 };
 
-UnitTables format_units(const PowerFlowCase& source, const ImportOptions& options,
-                        ImportNotes& notes);
+/// Adds the power that a pump draws to the load of its bus in `source`.
+UnitTables format_units(PowerFlowCase& source, const ImportOptions& options, ImportNotes& notes);
 
 }  // namespace zomara

@@ -55,6 +55,7 @@ struct CaseGenerator {
   double source_reactance_pu = 0;
   double transformer_pu = 0;  ///< Of a step-up transformer that is no branch.
   std::optional<CaseDynamics> dynamics;
+  bool can_raise_output = true;  ///< Otherwise it has no primary response, whatever its governor.
 };
 
 /// Impedances are on a 100 MVA base.

@@ -99,6 +99,15 @@ constexpr std::array prefixes = std::to_array<ModelLayout>({
     {"WEHGOV", governor, "", "hy"},
     {"PIDGOV", governor, "", "hy"},
     {"DEGOV", governor, "", "ic"},
+    {"BBGOV", governor, "", "st"},
+    {"CRCMGV", governor, "", "st"},
+    {"IEESGO", governor, "", "st"},
+    {"IVOGO", governor},
+    {"TURCZT", governor},
+    {"URCSCT", governor, "", "cs"},
+    {"WESGOV", governor, "", "gt"},
+    {"H6E", governor, "", "hy"},
+    {"TWDM", governor, "", "hy"},
 });
 
 /// The largest lag that units.csv accepts.

@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "common/core/error.hpp"
 #include "ops/import/psse_record.hpp"
 
@@ -154,10 +156,12 @@ class RawParser {
       record.throw_error(fmt::format("bus {} appears twice", number));
     }
     const double type = record.get_number(4, "IDE", 1);
-    case_.buses.push_back({.number = number,
-                           .is_isolated = type == 4,
-                           .is_reference = type == 3,
-                           .label = std::string(record.get_text(2))});
+    case_.buses.push_back(
+        {.number = number,
+         .is_isolated = type == 4,
+         .is_reference = type == 3,
+         .label = boost::replace_all_copy(std::string(record.get_text(2)), "''", "'")});
+    is_load_bus_.push_back(type == 1);
     base_voltages_kv_.push_back(record.get_number(3, "BASKV", 0));
     voltages_pu_.push_back(record.get_number(8, "VM", 1));
   }
@@ -221,6 +225,17 @@ class RawParser {
          .fuel = record.get_number(27 + 2 * offset, "WMOD", 0) != 0 ? "wind" : "",
          .source_reactance_pu = record.get_number(11 + offset, "ZX", 1),
          .transformer_pu = record.get_number(13 + offset, "XT", 0)});
+    CaseGenerator& generator = case_.generators.back();
+    if (generator.is_in_service && is_load_bus_[generator.bus]) {
+      generator.is_in_service = false;
+      notes_.add_note("Generators at a bus with an IDE of 1 are offline, as in PSS/E",
+                      generator.name);
+    }
+    if (version_ >= 35 && record.get_number(20, "BASLOD", 0) != 0) {
+      generator.can_raise_output = false;
+      notes_.add_note("Generators with a BASLOD other than 0 have no primary response",
+                      generator.name);
+    }
   }
 
   /// `impedance` and `charging_pu` are on the case's base.
@@ -382,6 +397,7 @@ class RawParser {
   std::set<std::string> names_;
   std::vector<double> base_voltages_kv_;  ///< By bus, without the star points.
   std::vector<double> voltages_pu_;
+  std::vector<bool> is_load_bus_;
 };
 
 }  // namespace

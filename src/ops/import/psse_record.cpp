@@ -29,7 +29,11 @@ void split_fields(std::string_view text, PsseRecord& record) {
         record.fields.emplace_back();
       }
     } else if (text[0] == '\'' || text[0] == '"') {
+      // A doubled quotation mark is part of the string, and the field keeps both.
       size = text.find(text[0], 1) + 1;
+      while (size != 0 && text.substr(size).starts_with(text[0])) {
+        size = text.find(text[0], size + 1) + 1;
+      }
       if (size == 0) {
         record.throw_error("a quotation mark is not closed");
       }

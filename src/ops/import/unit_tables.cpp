@@ -1,6 +1,7 @@
 #include <array>
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "common/core/error.hpp"
 #include "common/core/grid.hpp"
@@ -61,26 +62,48 @@ struct ImportedUnit : CaseGenerator {
   bool is_dispatchable() const { return is_in_service && unit_type->turbine_time_s > 0; }
 };
 
-const UnitType& select_unit_type(const PowerFlowCase& source, const ImportedUnit& unit,
-                                 ImportNotes& notes) {
-  if (unit.max_mw <= 0 && unit.output_mw <= 0) {
-    notes.add_note(
-        fmt::format("Generators with a {} of 0 are synchronous condensers", source.max_mw_field),
-        unit.name);
-    return get_unit_type("synchronous_condenser");
-  }
+const UnitType* find_labelled_type(const CaseGenerator& unit) {
   // `gentype` takes precedence, except that these fuels are more specific than "ST".
   const bool has_steam_fuel = unit.fuel == "nuclear" || unit.fuel == "geothermal";
   for (const std::string& label : {has_steam_fuel ? unit.fuel : unit.type, unit.fuel}) {
     for (const UnitType& type : unit_types) {
       if (type.labels.find(" " + label + " ") != std::string_view::npos) {
-        return type;
+        return &type;
       }
     }
+  }
+  return nullptr;
+}
+
+const UnitType& select_unit_type(const PowerFlowCase& source, const ImportedUnit& unit,
+                                 ImportNotes& notes) {
+  const UnitType* type = find_labelled_type(unit);
+  const bool is_inverter = type != nullptr && type->inertia_h_s == 0;
+  if (unit.max_mw <= 0 && unit.output_mw <= 0 && !is_inverter) {
+    notes.add_note(
+        fmt::format("Generators with a {} of 0 are synchronous condensers", source.max_mw_field),
+        unit.name);
+    return get_unit_type("synchronous_condenser");
+  }
+  if (type != nullptr) {
+    return *type;
   }
   notes.add_note("Generators with no known type or fuel are steam units; see --unit-type",
                  unit.name);
   return unit_types.front();
+}
+
+/// Only a battery can have a negative output. The slack generator's may be that of an unsolved
+/// case.
+void convert_pumping_load(PowerFlowCase& source, ImportedUnit& unit, ImportNotes& notes) {
+  CaseBus& bus = source.buses[unit.bus];
+  if (unit.is_in_service && unit.output_mw < 0 && unit.output_mw >= unit.min_mw &&
+      unit.unit_type->name != "battery" && !bus.is_reference) {
+    bus.load_mw -= std::exchange(unit.output_mw, 0);
+    unit.can_raise_output = false;
+    notes.add_note("A negative PG is part of its bus's load, and the unit has no primary response",
+                   unit.name);
+  }
 }
 
 void apply_output_limits(const PowerFlowCase& source, ImportedUnit& unit, ImportNotes& notes) {
@@ -190,7 +213,7 @@ bool is_terminal_bus(const PowerFlowCase& source, std::size_t bus) {
   return neighbours.size() == 1 && source.buses[bus].load_mw == 0;
 }
 
-std::vector<ImportedUnit> list_units(const PowerFlowCase& source, const ImportOptions& options,
+std::vector<ImportedUnit> list_units(PowerFlowCase& source, const ImportOptions& options,
                                      ImportNotes& notes) {
   std::vector<ImportedUnit> units;
   units.reserve(source.generators.size());
@@ -210,6 +233,7 @@ std::vector<ImportedUnit> list_units(const PowerFlowCase& source, const ImportOp
     if (unit.unit_type == nullptr) {
       unit.unit_type = &select_unit_type(source, unit, notes);
     }
+    convert_pumping_load(source, unit, notes);
     apply_output_limits(source, unit, notes);
   }
   balance_dispatch(source, units, notes);
@@ -260,8 +284,7 @@ std::string format_machine_cells(const PowerFlowCase& source, const ImportedUnit
 
 }  // namespace
 
-UnitTables format_units(const PowerFlowCase& source, const ImportOptions& options,
-                        ImportNotes& notes) {
+UnitTables format_units(PowerFlowCase& source, const ImportOptions& options, ImportNotes& notes) {
   notes.add_note("Voltage setpoints and Mvar limits are replaced by the plant's own schedule");
   UnitTables tables{
       "unit,substation,type,max_mw,rating_mva,inertia_h_s,damping_pu,droop_pu,servo_time_s,"
@@ -275,6 +298,9 @@ UnitTables format_units(const PowerFlowCase& source, const ImportOptions& option
   for (const ImportedUnit& imported : list_units(source, options, notes)) {
     Unit unit = make_typical_unit(source, imported, notes);
     const std::string machine_cells = format_machine_cells(source, imported, unit, notes);
+    if (!imported.can_raise_output) {
+      unit.primary_response_mw = 0;
+    }
     tables.units += fmt::format(
         "{},{},{},{:.3f},{:.3f},{:.5g},{:.5g},{:.3g},{:.3g},{:.3g},{:.3f}{}\n", unit.name,
         source.buses[imported.bus].get_name(), unit.type, unit.max_mw, unit.rating_mva,
