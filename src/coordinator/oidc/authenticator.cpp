@@ -86,7 +86,11 @@ Account Authenticator::verify_token(const std::string& token, double now_s) {
   const Json claims = provider_.get_metadata()->keys.verify_token(token);
   check_claims(claims, config_.issuer, config_.api_audience, now_s);
   const Identity identity = map_claims(config_, claims);
-  return {.name = identity.name, .role = identity.grants.front().role, .subject = identity.subject};
+  const Access role = identity.grants.front().role;
+  // Unlike a sign-in, a bearer token gets no name from UserInfo.
+  const std::scoped_lock lock(node_mutex_);
+  check_name_for_change_control(node_.get_config(), claims, role);
+  return {.name = identity.name, .role = role, .subject = identity.subject};
 }
 
 void Authenticator::refresh_keys() { provider_.fetch_metadata(std::chrono::steady_clock::now()); }

@@ -73,6 +73,24 @@ Identity map_claims(const OidcConfig& config, const Json& claims) {
   return identity;
 }
 
+void check_name_for_change_control(const NodeConfig& node, const Json& claims, Access role) {
+  const OidcConfig& config = node.oidc.value();
+  const auto has_local_role = [&](Access other) {
+    return std::ranges::count(node.accounts, other, &Account::role) > 0;
+  };
+  const bool has_engineer =
+      has_local_role(Access::engineer) ||
+      std::ranges::count(config.grants, Access::engineer, &RoleGrant::role) > 0;
+  const bool can_propose = role == (has_engineer ? Access::engineer : Access::operator_role);
+  if (get_claim(claims, config.name_claim).is_null() &&
+      (role == Access::approver || (can_propose && has_local_role(Access::approver)))) {
+    throw ApiError(403, "forbidden",
+                   fmt::format("The token has no claim {}, which change control needs for the "
+                               "role {}. Add it at the provider, or use zomara sign-in.",
+                               config.name_claim, account_role_names.at(to_index(role))));
+  }
+}
+
 std::string sign_session(const OidcConfig& config, const KeyPair& keys, const Identity& identity,
                          const RoleGrant& grant, double expiry_s) {
   const std::string payload = Json{

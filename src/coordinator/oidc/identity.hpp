@@ -23,6 +23,10 @@ bool has_identity_claims(const OidcConfig& config, const Json& claims);
 /// `claims` has passed `check_claims`. Throws `ApiError` if they grant no role or have a bad name.
 Identity map_claims(const OidcConfig& config, const Json& claims);
 
+/// Throws `ApiError` if `claims` has no name, and `role` can propose to a local account of `node`
+/// or approve. Change control compares a person with a local account by name.
+void check_name_for_change_control(const NodeConfig& node, const Json& claims, Access role);
+
 /// Returns a token that every coordinator accepts until the Unix time `expiry_s`.
 std::string sign_session(const OidcConfig& config, const KeyPair& keys, const Identity& identity,
                          const RoleGrant& grant, double expiry_s);

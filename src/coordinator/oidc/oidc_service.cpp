@@ -1,7 +1,6 @@
 #include "coordinator/oidc/oidc_service.hpp"
 
 #include <algorithm>
-#include <condition_variable>
 
 #include <spdlog/spdlog.h>
 
@@ -84,6 +83,12 @@ void OidcService::handle_request(HttpRequest request, HttpResponder responder) {
 Account OidcService::find_account(const std::string& token) {
   try {
     return has_three_parts(token) ? authenticator_.authenticate_token(token) : Account();
+  } catch (const oidc::UnknownKeyError&) {
+    // A request with a large body is refused at its header, and never reaches `handle_request`.
+    const std::scoped_lock lock(refresh_mutex_);
+    is_refresh_requested_ = true;
+    refresh_condition_.notify_one();
+    return {};
   } catch (const ApiError&) {
     return {};  // `handle_request` responds with the cause.
   }
@@ -102,8 +107,6 @@ void OidcService::start_call(const HttpResponder& responder, std::function<void(
 }
 
 void OidcService::refresh_keys_periodically(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
   std::string last_error;
   while (!stop.stop_requested()) {
     try {
@@ -114,9 +117,11 @@ void OidcService::refresh_keys_periodically(const std::stop_token& stop) {
         spdlog::warn("{}", last_error);
       }
     }
-    std::condition_variable_any().wait_for(
-        lock, stop, last_error.empty() ? key_refresh_period : refresh_retry_delay,
-        [] { return false; });
+    std::unique_lock lock(refresh_mutex_);
+    refresh_condition_.wait_for(lock, stop,
+                                last_error.empty() ? key_refresh_period : refresh_retry_delay,
+                                [this] { return is_refresh_requested_; });
+    is_refresh_requested_ = false;
   }
 }
 

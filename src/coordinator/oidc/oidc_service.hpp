@@ -1,8 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <future>
 #include <list>
+#include <mutex>
 #include <thread>
 
 #include "common/http/server.hpp"
@@ -33,6 +35,7 @@ class OidcService {
   void handle_request(HttpRequest request, HttpResponder responder);
 
   /// Returns an anonymous account unless `token` is a valid session or JWT. It never blocks.
+  /// A JWT of an unknown key starts a fetch of the keys.
   Account find_account(const std::string& token);
 
  private:
@@ -44,6 +47,9 @@ class OidcService {
   std::atomic<bool> is_stopping_ = false;
   oidc::Authenticator authenticator_;
   std::list<std::future<void>> calls_;  ///< Their destructors wait for the threads.
+  std::mutex refresh_mutex_;
+  std::condition_variable_any refresh_condition_;
+  bool is_refresh_requested_ = false;
   std::jthread refresh_thread_;
 };
 

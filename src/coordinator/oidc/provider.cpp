@@ -20,6 +20,15 @@ std::string read_endpoint(const Json& document, const std::string& key) {
   return url;
 }
 
+/// An empty array withdraws every key, but any other object is an error of the provider.
+KeySet read_key_set(const Json& document) {
+  if (const Json& keys = get_member(document, "keys"); !keys.is_array()) {
+    throw ProviderError(
+        fmt::format("its key set has the keys {}, expected an array", quote_value(keys)));
+  }
+  return KeySet(document);
+}
+
 }  // namespace
 
 std::string encode_form(
@@ -78,7 +87,8 @@ Metadata Provider::download_metadata() const {
               get_member(document, "authorization_response_iss_parameter_supported") == true,
           .needs_secret_in_body = contains_text(methods, "client_secret_post") &&
                                   !contains_text(methods, "client_secret_basic"),
-          .keys = KeySet(request_object("key set", {.url = read_endpoint(document, "jwks_uri")}))};
+          .keys = read_key_set(
+              request_object("key set", {.url = read_endpoint(document, "jwks_uri")}))};
 }
 
 Json Provider::redeem_code(const Metadata& metadata, const std::string& code,

@@ -154,6 +154,51 @@ TEST_F(Oidc, BearerTokenNeedsAnAsymmetricSignatureAndTheApiAudience) {
   expect_refusal(sign_token(provider.key, provider.claims), "expected \"api\"");
 }
 
+TEST_F(Oidc, BearerTokenWithNoNameNeitherApprovesNorProposesToALocalAccount) {
+  provider.claims.erase("preferred_username");
+  const auto authenticate_role = [&](Access role, const std::vector<Access>& local_roles) {
+    first_config.oidc->grants[0].role = role;
+    first_config.accounts.clear();
+    for (const Access local_role : local_roles) {
+      first_config.accounts.push_back({.name = "Ana", .role = local_role});
+    }
+    Authenticator authenticator = make_authenticator(first_config);
+    authenticator.refresh_keys();
+    return authenticator.authenticate_token(sign_token(provider.key, provider.claims)).name;
+  };
+  const auto refusal = throws_with("no claim preferred_username");
+  EXPECT_THAT([&] { authenticate_role(Access::approver, {Access::engineer}); }, refusal);
+  EXPECT_THAT([&] { authenticate_role(Access::engineer, {Access::approver}); }, refusal);
+  EXPECT_THAT([&] { authenticate_role(Access::operator_role, {Access::approver}); }, refusal);
+  EXPECT_EQ(authenticate_role(Access::operator_role, {Access::approver, Access::engineer}), "u-1");
+  EXPECT_EQ(authenticate_role(Access::engineer, {Access::operator_role}), "u-1");
+  provider.claims["preferred_username"] = "Eva";
+  EXPECT_EQ(authenticate_role(Access::approver, {Access::engineer}), "Eva");
+}
+
+TEST_F(Oidc, ErrorObjectDoesNotReplaceTheKeys) {
+  first.refresh_keys();
+  provider.key_set = Json{{"error", "maintenance"}};
+  EXPECT_THAT([&] { first.refresh_keys(); }, throws_with("expected an array"));
+  EXPECT_EQ(first.authenticate_token(sign_token(provider.key, provider.claims)).name, "Ana");
+}
+
+using KnownIssueSignIn = Oidc;
+
+/// The session should stay ended.
+TEST_F(KnownIssueSignIn, SessionIsValidAgainWhenItsGrantReturns) {
+  const std::string token = sign_in();
+  const auto verify_token = [&] {
+    return make_authenticator(second_config).authenticate_token(token);
+  };
+  std::vector<RoleGrant>& grants = second_config.oidc->grants;
+  const RoleGrant grant = grants.front();
+  grants.erase(grants.begin());
+  EXPECT_THAT(verify_token, throws_with("no longer granted"));
+  grants.push_back(grant);
+  EXPECT_EQ(verify_token().role, Access::operator_role);
+}
+
 TEST_F(Oidc, DiscoveryNeedsTheIssuerAndTls) {
   provider.discovery["token_endpoint"] = "http://idp.example/token";
   EXPECT_THAT([&] { first.refresh_keys(); }, throws_with("token_endpoint is \"http://"));

@@ -63,7 +63,7 @@ struct MockProvider {
     }
     if (path == "/keys") {
       ++key_request_count;
-      return {.status = 200, .body = Json{{"keys", {1, export_key(key)}}}.dump()};
+      return {.status = 200, .body = key_set.value_or(Json{{"keys", {1, export_key(key)}}}).dump()};
     }
     return {.status = 200, .body = (path == "/user" ? user_info : discovery).dump()};
   }
@@ -79,6 +79,7 @@ struct MockProvider {
   Json claims = {{"iss", "https://idp.example"}, {"aud", {"zomara", "api"}},
                  {"exp", 9'000'000'000},         {"sub", "u-1"},
                  {"preferred_username", "Ana"},  {"groups", {"staff", "shift"}}};
+  std::optional<Json> key_set;  ///< Replaces the set that has `key`.
   Json user_info;
   UrlRequest token_request;
   std::atomic<bool> is_down = false;

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "mock_provider.hpp"
+#include "support/wait_until.hpp"
 
 namespace zomara::oidc {
 namespace {
@@ -18,7 +19,13 @@ struct OidcServiceTest : testing::Test {
     return status->get_future();
   }
 
+  Jwk rotate_key() {
+    const std::scoped_lock lock(provider_mutex);
+    return provider.key = generate_key();
+  }
+
   MockProvider provider;
+  std::mutex provider_mutex;
   std::latch provider_delay{1};
   NodeConfig config = make_coordinator(0);
   OidcService service{
@@ -27,6 +34,7 @@ struct OidcServiceTest : testing::Test {
       [](const HttpRequest&, const HttpResponder& respond) { respond({.status = 204}); },
       [this](const UrlRequest& request) {
         provider_delay.wait();
+        const std::scoped_lock lock(provider_mutex);
         return provider.handle_request(request);
       }};
 };
@@ -56,6 +64,25 @@ TEST_F(OidcServiceTest, KnownKeysOutliveAnOutageOfTheProvider) {
   EXPECT_EQ(send_request({.token = sign_token(generate_key(), provider.claims)}).get(), 503);
   EXPECT_EQ(send_request({.token = sign_token(provider.key, provider.claims)}).get(), 204);
   EXPECT_EQ(send_request({"POST", "/api/v1/sessions", "", "[]"}).get(), 400);
+}
+
+TEST_F(OidcServiceTest, AccountLookupFetchesANewKey) {
+  provider_delay.count_down();
+  const std::string old_token = sign_token(provider.key, provider.claims);
+  ASSERT_TRUE(wait_until([&] { return service.find_account(old_token).name == "Ana"; }));
+  const std::string new_token = sign_token(rotate_key(), provider.claims);
+  EXPECT_TRUE(wait_until([&] { return service.find_account(new_token).name == "Ana"; }));
+}
+
+using KnownIssueLargeRequest = OidcServiceTest;
+
+/// `RequestQueue::check_header` refuses a body of over 16 KiB if the account is anonymous. The
+/// first request should wait for the key, as a small one does.
+TEST_F(KnownIssueLargeRequest, FirstLookupOfANewKeyIsAnonymous) {
+  const std::string token = sign_token(provider.key, provider.claims);
+  EXPECT_EQ(service.find_account(token).role, Access::anonymous);
+  provider_delay.count_down();
+  EXPECT_EQ(send_request({.token = token}).get(), 204);
 }
 
 }  // namespace
