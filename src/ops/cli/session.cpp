@@ -30,10 +30,15 @@ std::optional<double> parse_issue_time_s(const std::string& request_id) {
              : std::nullopt;
 }
 
-/// $ZOMARA_TOKEN replaces the file's token.
+/// $ZOMARA_TOKEN is for a file that has no token. With two tokens, the account is ambiguous.
 ClientConfig load_credentials(const std::string& path) {
   ClientConfig config = load_client_config(path);
   if (const char* token = std::getenv("ZOMARA_TOKEN"); token != nullptr && *token != '\0') {
+    if (!config.token.empty() && config.token != token) {
+      throw InputError(
+          "ZOMARA_TOKEN and the client file have different tokens: unset ZOMARA_TOKEN to use the "
+          "file's account, or use oidc.toml");
+    }
     config.token = token;
     if (!is_header_text(config.token, max_token_size)) {
       throw InputError("ZOMARA_TOKEN must have at most {} ASCII characters, and no space",

@@ -12,10 +12,10 @@ namespace zomara {
 
 /// Runs `zomara` in `directory`, and returns its standard output and standard error.
 inline std::string run_program(const TemporaryDirectory& directory, const std::string& arguments,
-                               int expected_exit_code) {
+                               int expected_exit_code, const std::string& environment = "") {
   const std::string command =
-      fmt::format("cd '{}' && TZ=UTC '{}/zomara' > output 2>&1 {}", directory.get_path().string(),
-                  ZOMARA_BINARY_DIRECTORY, arguments);
+      fmt::format("cd '{}' && TZ=UTC {} '{}/zomara' > output 2>&1 {}",
+                  directory.get_path().string(), environment, ZOMARA_BINARY_DIRECTORY, arguments);
   const int status = std::system(command.c_str());
   std::string output = read_file(directory / "output");
   EXPECT_EQ(WEXITSTATUS(status), expected_exit_code) << arguments << '\n' << output;
