@@ -1,5 +1,6 @@
 #include "common/curl/transfer.hpp"
 
+#include <cstdlib>
 #include <memory>
 
 #include <curl/curl.h>
@@ -7,6 +8,8 @@
 
 namespace zomara {
 namespace {
+
+constexpr const char* loopback_hosts = "127.0.0.1,localhost";
 
 struct Transfer {
   const UrlRequest& request;
@@ -33,6 +36,18 @@ int check_cancellation(void* context, curl_off_t /*download_size*/, curl_off_t /
   return static_cast<Transfer*>(context)->is_cancelled ? 1 : 0;
 }
 
+/// libcurl reads neither variable once `CURLOPT_NOPROXY` is set.
+std::string list_direct_hosts() {
+  for (const char* name : {"no_proxy", "NO_PROXY"}) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+    if (const char* hosts = std::getenv(name); hosts != nullptr && *hosts != '\0') {
+      // The wildcard is valid only as the whole list.
+      return std::string_view(hosts) == "*" ? hosts : fmt::format("{},{}", loopback_hosts, hosts);
+    }
+  }
+  return loopback_hosts;
+}
+
 }  // namespace
 
 UrlResult transfer_url(const UrlRequest& request, const std::atomic<bool>& is_cancelled) {
@@ -48,7 +63,7 @@ UrlResult transfer_url(const UrlRequest& request, const std::atomic<bool>& is_ca
   Transfer transfer{request, is_cancelled};
   CURL* handle = owner.get();
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
-  curl_easy_setopt(handle, CURLOPT_NOPROXY, "127.0.0.1,localhost");
+  curl_easy_setopt(handle, CURLOPT_NOPROXY, list_direct_hosts().c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   if (!request.content_type.empty()) {
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.c_str());
@@ -60,8 +75,12 @@ UrlResult transfer_url(const UrlRequest& request, const std::atomic<bool>& is_ca
   curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
   curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_cancellation);
   curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &transfer);
-  if (const CURLcode code = curl_easy_perform(handle); code == CURLE_OK) {
-    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.result.status);
+  const CURLcode code = curl_easy_perform(handle);
+  long status = 0;
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  // If the body is discarded, a final status is the whole response.
+  if (code == CURLE_OK || (!request.max_response_size && status >= 200)) {
+    transfer.result.status = status;
   } else if (transfer.result.error.empty()) {
     transfer.result.error = curl_easy_strerror(code);
   }

@@ -139,5 +139,32 @@ TEST(WebhookConfig, RefusesBadValues) {
   }
 }
 
+using KnownIssueWebhook = Webhook;
+
+/// The leader commits tables throughout. The follower should send nothing, or also the clearing.
+TEST_F(KnownIssueWebhook, CutOffFollowerRaisesAnAlarmThatNeverClears) {
+  enable_webhook(AlarmSeverity::critical);
+  TestNode& follower = nodes[(get_leader_index() + 1) % nodes.size()];
+  follower.store_link = StoreLink::loses_requests;
+  deliver_for(15s);
+  follower.store_link = StoreLink::connected;
+  deliver_for(60s);
+  EXPECT_THAT(events, ElementsAre("table_stale raised"));
+}
+
+/// The receiver should get two raisings and two clearings.
+TEST_F(KnownIssueWebhook, QuickRecurrenceReplacesAnUndeliveredOccurrence) {
+  enable_webhook();
+  error = "HTTP status 503";
+  set_disk_alarm(0, true, 2s);
+  set_disk_alarm(0, false, 6s);
+  set_disk_alarm(1, true, 2s);
+  set_disk_alarm(1, false, 12s);
+  error.clear();
+  deliver_for(60s);
+  std::erase_if(events, [](const std::string& event) { return !event.starts_with("relay_disk"); });
+  EXPECT_THAT(events, ElementsAre("relay_disk raised", "relay_disk cleared"));
+}
+
 }  // namespace
 }  // namespace zomara
