@@ -44,7 +44,9 @@ CoverageInputs get_live_inputs(const ApiRequest& request) {
   request.get_synchronized_state();
   std::optional<CoverageInputs> inputs = request.coordinator.find_coverage_inputs(request.now);
   if (!inputs) {
-    throw ApiError(503, "no_table", "No table has been committed yet.");
+    throw ApiError(
+        503, "no_table",
+        "No table is current, so relays use their fixed stages and coverage is unknown.");
   }
   return std::move(*inputs);
 }

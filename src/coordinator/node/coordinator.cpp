@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/protocol/table_limits.hpp"
 #include "coordinator/node/alarm_conditions.hpp"
 #include "coordinator/node/leader.hpp"
 
@@ -394,6 +395,13 @@ void Coordinator::handle_coverage(std::shared_ptr<const CoverageResults> results
 }
 
 std::optional<CoverageInputs> Coordinator::find_coverage_inputs(Now now) const {
+  // Relays begin to use their fixed stages a few seconds before a table has certainly expired.
+  constexpr Duration max_table_age = table_max_age - 5s;
+  const auto& tables = get_state().tables.rows;
+  if (tables.empty() ||
+      now.grid - to_grid_time(tables.back().header().planned_ns()) > max_table_age) {
+    return std::nullopt;
+  }
   return implementation_->node.find_coverage_inputs(now.grid);
 }
 

@@ -57,6 +57,20 @@ TEST_F(LiveCoverage, SaysThatMarkedLinesSplitTheGrid) {
   EXPECT_EQ(send_what_if({{"units", {"G01"}}}).status, 409);
 }
 
+TEST_F(LiveCoverage, IsRefusedOnceTheTableHasExpired) {
+  simulate_coverage();
+  is_fleet_connected = false;
+  advance_time(28s);
+  simulate_coverage();
+  EXPECT_EQ(read_json("/coverage")["reason"], "no_table");
+  EXPECT_EQ(send_what_if({{"units", {"G01"}}}).status, 503);
+  EXPECT_TRUE(get_coordinator(0).get_coverage(now).empty());
+  is_fleet_connected = true;
+  advance_time(10s);
+  simulate_coverage();
+  EXPECT_EQ(find_unit("G02")["state"], "covered");
+}
+
 TEST_F(LiveCoverage, WhatIfAgreesWithCoverageAndChangesNothing) {
   simulate_coverage();
   const Json audit = read_json("/audit");
