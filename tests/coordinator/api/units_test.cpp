@@ -68,6 +68,19 @@ TEST_F(UnitsApi, IncidentListsReliefApartFromShedLoad) {
               testing::HasSubstr("<td>B01</td><td>relief</td>"));
 }
 
+using KnownIssueBatteryReport = UnitsApi;
+
+/// Only the rise from 13 to 19 MW belongs to the second incident, so it should have 6 MW.
+TEST_F(KnownIssueBatteryReport, SecondIncidentCountsTheReliefOfTheFirst) {
+  report_battery(2, 0, 0);
+  report_battery(60, 13, 13);
+  simulate_incident();
+  report_battery(20, 19, 19);
+  const Json incidents = read_json("/incidents")["items"];
+  ASSERT_EQ(incidents.size(), 2);
+  EXPECT_EQ(incidents[1]["battery_mw"], 19);
+}
+
 struct ShadowedUnitsApi : UnitsApi {
   ShadowedUnitsApi() : UnitsApi({.start_in_shadow = true}) {}
 };
