@@ -24,7 +24,7 @@ The first guess was that the steps were only too frequent. A single step from a 
 rejected on paper, because a ramp can have any length.
 
 **Cost.** Such a restore takes 55 s or more in place of 17 s. In 2 of the 8 studies it paused for over 15 s and then completed, which the verdict
-reports as `under_restore`, because it counts the starting unit's capacity. After 60 s without a step it stops, with its alarm.
+reports as `under_restore`, because it counts the starting unit's capacity (`KnownIssueRestoreScenario`). After 60 s without a step it stops, with its alarm.
 
 **Limits.** The first step of a restore does not wait, because it must start within 15 s. A coordinator that starts during a ramp does not know of it.
 

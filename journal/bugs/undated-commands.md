@@ -17,6 +17,7 @@ issued when the previous leader last committed, which is the earliest time of an
 | Date every kind of command so | Rejected: a new abort, shed or tag could be refused. A new field check was void after a restart, which failed a test |
 
 **Limits.** No coordinator can tell a later retry, or one after an archive, from a new command. A field check is dated at its arrival.
+`KnownIssueDelayedCommand.LateRetryWithoutAnIssueTimeEndsALaterShed` shows the first.
 
 **Cost.** For 10 s after a failover, a new restore with no `issued_s` leaves the openings since then, and is `superseded` by a shed since then.
 

@@ -187,5 +187,20 @@ TEST_F(DelayedCommand, AcknowledgementDoesNotCoverTheFeedersOfACancelledOutage) 
   EXPECT_EQ(deliver_command(AlarmAcknowledgement{"load_shed"}), "superseded");
 }
 
+using KnownIssueDelayedCommand = DelayedCommand;
+
+TEST_F(KnownIssueDelayedCommand, LateRetryWithoutAnIssueTimeEndsALaterShed) {
+  const OperatorCommand restore{"restore", "operator", RestoreCommand{}};
+  set_store_links(StoreLink::loses_requests);
+  ASSERT_EQ(execute_command(restore.action, restore.request_id).status, CommandStatus::unknown);
+  set_store_links(StoreLink::connected);
+  run_for(20s);
+  ASSERT_EQ(execute_command(ManualShedCommand{.feeders = {FeederId{0}, FeederId{4}}}).status,
+            CommandStatus::accepted);
+  execute_command(restore.action, restore.request_id);
+  run_for(5s);
+  EXPECT_FALSE(feeders[0].breaker.is_open);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -138,5 +138,11 @@ TEST_F(RestoreScenario, ManualShedReachesItsAmountInsideTheSteadyBand) {
   }
 }
 
+using KnownIssueRestoreScenario = RestoreScenario;
+
+TEST_F(KnownIssueRestoreScenario, PausesForAUnitOnItsStartRamp) {
+  run_scenario("starting-unit-pause", /*expected_kinds=*/{"under_restore"});
+}
+
 }  // namespace
 }  // namespace zomara
