@@ -85,7 +85,8 @@ int get_priority(const wire::Message& message) {
 DownlinkScheduler::DownlinkScheduler(const Grid& grid, double link_kbit_s)
     : link_kbit_s_(link_kbit_s),
       links_(link_kbit_s > 0 ? grid.substations.size() : 0),
-      due_times_(links_.size(), GridTime::max()) {
+      due_times_(links_.size(), GridTime::max()),
+      receipts_(links_.empty() ? 0 : grid.feeders.size()) {
   std::ranges::transform(grid.feeders, std::back_inserter(substations_), &Feeder::substation);
 }
 
@@ -99,15 +100,22 @@ void DownlinkScheduler::add_report(GridTime now, const Report& report) {
   if (links_.empty()) {
     return;
   }
-  Downlink& link = links_[to_index(substations_[to_index(report.feeder)])];
-  if (report.table_version > link.table_version) {
-    link.table_version = report.table_version;
-    link.unconfirmed_table_count = 0;
-  } else if (link.unconfirmed_table_count >= max_unconfirmed_table_count &&
-             now - link.first_unconfirmed_time > max_unconfirmed_time) {
-    link.whole_message_end = now + whole_message_time;
-    link.table_version = {};  // Versions can go back after a store's rollback.
-    link.unconfirmed_table_count = 0;
+  TableReceipt& receipt = receipts_[to_index(report.feeder)];
+  if (report.table_version != receipt.version) {
+    receipt = {report.table_version};
+  } else if (receipt.unconfirmed_count >= max_unconfirmed_table_count &&
+             now - receipt.first_unconfirmed_time > max_unconfirmed_time) {
+    links_[to_index(substations_[to_index(report.feeder)])].whole_message_end =
+        now + whole_message_time;
+    receipt.unconfirmed_count = 0;
+  }
+}
+
+void DownlinkScheduler::expect_receipts(GridTime now, const Entry& entry) {
+  for (const NodeId relay : entry.relays) {
+    if (TableReceipt& receipt = receipts_[relay.index]; receipt.unconfirmed_count++ == 0) {
+      receipt.first_unconfirmed_time = now;
+    }
   }
 }
 
@@ -284,8 +292,8 @@ void DownlinkScheduler::release_messages(GridTime now, Outbox& outbox) {
         const std::size_t count = now < link.whole_message_end ? 1 : count_fragments(entry);
         entry.fragment = {.substation = static_cast<std::uint32_t>(substation),
                           .count = static_cast<std::uint8_t>(count)};
-        if (count > 1 && entry.message->has_table_slice() && link.unconfirmed_table_count++ == 0) {
-          link.first_unconfirmed_time = now;
+        if (count > 1 && entry.message->has_table_slice()) {
+          expect_receipts(now, entry);
         }
       }
       send_fragment(now, link, outbox);

@@ -31,8 +31,8 @@ class DownlinkScheduler {
 
   void set_role(SubstationId substation, SenderRole role);
 
-  /// A host whose relays report but take no table in fragments gets whole messages for a while. Its
-  /// bus nodes may be of a release that cannot join fragments.
+  /// A substation with a relay that reports but takes no table in fragments gets whole messages for
+  /// a while. Its bus nodes may be of a release that cannot join fragments.
   void add_report(GridTime now, const Report& report);
 
   /// Removes the messages from `outbox[first_index]` on that must wait or are not needed.
@@ -62,11 +62,14 @@ class DownlinkScheduler {
     std::uint32_t missing_chunk_index = 0;
     GridTime first_request_time;
     GridTime last_request_time;
-    TableVersion table_version{};     ///< The newest that a relay has reported.
-    int unconfirmed_table_count = 0;  ///< Slices that have left in fragments since then.
-    GridTime first_unconfirmed_time;
     GridTime whole_message_end;  ///< Until then, no message travels in fragments.
     SenderRole role = SenderRole::primary;
+  };
+
+  struct TableReceipt {
+    TableVersion version{};     ///< The newest that the relay has reported.
+    int unconfirmed_count = 0;  ///< Slices that have left for it in fragments since then.
+    GridTime first_unconfirmed_time;
   };
 
   /// What all the links have in common for one summary.
@@ -81,6 +84,7 @@ class DownlinkScheduler {
   static bool admit_chunk(GridTime now, std::uint32_t chunk_index, Downlink& link);
   static void queue_message(GridTime now, const OutgoingMessage& outgoing, Downlink& link);
   static GridTime find_due_time(const Downlink& link);
+  void expect_receipts(GridTime now, const Entry& entry);
   std::size_t count_fragments(const Entry& entry) const;
   void send_fragment(GridTime now, Downlink& link, Outbox& outbox) const;
   Duration get_busy_time(std::size_t size, double share) const;
@@ -91,6 +95,7 @@ class DownlinkScheduler {
   /// By substation: until then, `release_messages` has nothing to send or to discard.
   std::vector<GridTime> due_times_;
   std::vector<SubstationId> substations_;  ///< By feeder.
+  std::vector<TableReceipt> receipts_;     ///< By feeder.
 };
 
 }  // namespace zomara

@@ -181,6 +181,10 @@ TEST_F(DownlinkSchedulerTest, HostThatTakesNoTableInFragmentsGetsWholeOnes) {
       } else {
         ++missed_count;
       }
+      // This relay's own slice is short, and always travels whole.
+      scheduler.add_report(now + 500ms,
+                           {.table_version = to_id<TableVersion>(now.time_since_epoch() / 1s),
+                            .feeder = FeederId{1}});
       scheduler.add_report(now + 500ms, report);
     }
     return missed_count;
