@@ -17,6 +17,10 @@ from the coordinator's copy of the store: a restarted coordinator had not loaded
   neither, nothing is posted. The received list is newer than a follower's copy of the store, which could otherwise undo a
   write that another coordinator had just confirmed.
 
+**A second find.** Another independent tester dropped the datagram that forwards such a post, and killed the leader before the
+next scan. A coordinator that had missed the post preferred its own older list, and undid the write in 3 of 3 trials. The store
+now has the time of the telemetry that last changed the lines, and an older list replaces nothing.
+
 **Rejected.** Repeating the previous scan with the new line: a new connection has none, and old outputs with a new date can
 refute a trip. A command of its own, like `zomara lines`: every scan would overwrite it.
 
@@ -25,4 +29,5 @@ posts no scan. During an upgrade, a leader of the previous release ignores a pos
 the next scan.
 
 **Tests.** `ControlTest.LineIsConfirmedOnlyOnceCommittedAndNeedsNoScan`, `LineIsRefusedIfTheStoreDoesNotCommitIt`,
-`ReversedLineIsNotConfirmedByTheStateBeforeBothWrites` and `RestartedCoordinatorPostsNoScanBeforeItKnowsTheOpenLines`.
+`ReversedLineIsNotConfirmedByTheStateBeforeBothWrites`, `CoordinatorThatMissedALinesPostDoesNotUndoIt` and
+`RestartedCoordinatorPostsNoScanBeforeItKnowsTheOpenLines`.

@@ -154,7 +154,7 @@ Snapshot SnapshotSource::take_snapshot(Now now, const api::SystemSummary& summar
                                 find_lines(points_.get_grid(), settings.device_open_lines()),
                                 std::inserter(lines, lines.end()));
   }
-  const std::optional<LineIndexes> received_lines = coordinator_.find_received_open_lines();
+  const std::optional<LineIndexes> received_lines = coordinator_.find_received_open_lines(now.grid);
   snapshot.open_lines = received_lines ? LineSet(received_lines->begin(), received_lines->end())
                                        : snapshot.committed_open_lines;
   return snapshot;

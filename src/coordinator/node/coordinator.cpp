@@ -247,10 +247,11 @@ std::optional<std::string> Coordinator::handle_telemetry(Now now,
   return std::nullopt;
 }
 
-std::optional<std::vector<std::uint32_t>> Coordinator::find_received_open_lines() const {
+std::optional<std::vector<std::uint32_t>> Coordinator::find_received_open_lines(
+    GridTime now) const {
   const Observations& node = implementation_->node;
-  const bool is_newest = node.open_lines_time != GridTime() &&
-                         node.open_lines_time >= node.units.get_state().measured_time;
+  const bool is_newest = are_lines_current(
+      now, node.open_lines_time, node.units.get_state().measured_time, node.get_state().settings);
   return is_newest ? std::optional(node.open_lines) : std::nullopt;
 }
 

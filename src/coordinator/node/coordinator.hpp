@@ -57,7 +57,7 @@ class Coordinator {
   std::optional<std::string> handle_telemetry(Now now, const wire::UnitTelemetry& telemetry,
                                               CoordinatorOutput& output);
   /// Returns the open lines of the newest telemetry, unless this coordinator has missed that.
-  std::optional<std::vector<std::uint32_t>> find_received_open_lines() const;
+  std::optional<std::vector<std::uint32_t>> find_received_open_lines(GridTime now) const;
   void handle_store_response(Now now, const StoreResponse& response, CoordinatorOutput& output);
   void handle_models(Now now, std::shared_ptr<const ModelSet> models, CoordinatorOutput& output);
   void handle_trip_measurement(TripMeasurement measurement, CoordinatorOutput& output);

@@ -51,10 +51,12 @@ void add_open_lines(GridTime now, const Observations& node, WriteBatch& batch) {
   LineIndexes open_lines;
   std::ranges::merge(node.open_lines, device_lines, std::back_inserter(open_lines));
   const stored::Settings& committed = node.get_state().settings;
-  if (node.open_lines_time >= node.units.get_state().measured_time &&
+  if (are_lines_current(now, node.open_lines_time, node.units.get_state().measured_time,
+                        committed) &&
       (open_lines != find_lines(grid, committed.open_lines()) ||
        device_lines != find_lines(grid, committed.device_open_lines()))) {
     stored::Settings settings = committed;
+    settings.set_open_lines_ns(to_nanoseconds(node.open_lines_time));
     *settings.mutable_device_open_lines() = get_line_names(grid, device_lines);
     *settings.mutable_open_lines() = get_line_names(grid, open_lines);
     batch.push_back({Stream::settings, settings.SerializeAsString()});

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "coordinator/tables/fleet_state.hpp"
+
 namespace zomara {
 
 LineIndexes find_lines(const Grid& grid, const LineNames& names) {
@@ -31,6 +33,13 @@ LineIndexes list_out_of_service_lines(const Grid& grid, const stored::Settings& 
   std::ranges::set_union(find_lines(grid, settings.marked_lines()),
                          find_lines(grid, settings.open_lines()), std::back_inserter(lines));
   return lines;
+}
+
+bool are_lines_current(GridTime now, GridTime lines_time, GridTime scan_time,
+                       const stored::Settings& settings) {
+  const GridTime committed_time = to_grid_time(settings.open_lines_ns());
+  return lines_time != GridTime() && lines_time >= scan_time &&
+         (lines_time >= committed_time || is_misdated(committed_time, now));
 }
 
 LineIndexes omit_disconnecting_lines(const Grid& grid, const LineIndexes& open_lines) {

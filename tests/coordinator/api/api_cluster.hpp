@@ -225,7 +225,8 @@ class ApiCluster {
   bool is_fleet_connected = true;
   std::optional<SubstationId> isolated_substation;
   bool has_plant = true;
-  Duration first_load_age{};  ///< For how long the first feeder's relay has held its load.
+  bool drops_telemetry = false;  ///< Between coordinators.
+  Duration first_load_age{};     ///< For how long the first feeder's relay has held its load.
   std::map<std::uint32_t, wire::TableRow> table_rows;  ///< The newest that was sent, by feeder.
   std::uint32_t reachable_concentrator_count = 2;      ///< Of 3, so one alarm is active.
   bool is_store_available = true;
@@ -260,6 +261,9 @@ class ApiCluster {
 
   void deliver_messages(const Node& sender, const Outbox& outbox) {
     for (const auto& [destination, message, fragment] : outbox) {
+      if (drops_telemetry && message->has_unit_telemetry()) {
+        continue;
+      }
       if (destination.role == Role::coordinator && destination.index < nodes_.size()) {
         Node& node = nodes_[destination.index];
         node.coordinator.handle_message(

@@ -300,6 +300,21 @@ TEST_F(ControlTest, RestartedCoordinatorPostsNoScanBeforeItKnowsTheOpenLines) {
   EXPECT_EQ(read_json("/lines")["items"].size(), 1);
 }
 
+TEST_F(ControlTest, CoordinatorThatMissedALinesPostDoesNotUndoIt) {
+  has_plant = false;
+  drops_telemetry = true;
+  ASSERT_THAT(send_asdu(master, make_single_command(100'002, true), 1s),
+              ElementsAre(confirmed, terminated));
+  drops_telemetry = false;
+  close_connection(master);
+  TestConnection& next = open_connection(1 - get_leader());
+  write_statuses(next);
+  write_outputs(next);
+  run_for(1s);
+  EXPECT_EQ(get_count("scans_accepted", 1 - get_leader()), 1);
+  EXPECT_EQ(read_json("/lines")["items"].size(), 1);
+}
+
 TEST_F(ControlTest, TelemetryThatExceedsTheLinkIsSlowedAndStarvesNoEvent) {
   constexpr Duration round_trip_time = 250ms;
   master.acknowledges = false;
