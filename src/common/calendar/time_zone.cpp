@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cstdlib>
+#include <ctime>
 #include <filesystem>
 
 #include "common/core/error.hpp"
@@ -69,7 +70,12 @@ TimeZone TimeZone::load_system_zone() {
     name.erase(0, index + database_directory.size());
   }
   TimeZone zone;
-  return load_zone(name.substr(name.starts_with(':') ? 1 : 0), zone.zone_) ? zone : TimeZone();
+  if (name.empty() || !load_zone(name.substr(name.starts_with(':') ? 1 : 0), zone.zone_)) {
+    // The C library also reads a POSIX rule such as "AST4", and a copied /etc/localtime.
+    ::tzset();
+    zone.replaces_system_zone_ = ::timezone != 0 || ::daylight != 0;
+  }
+  return zone;
 }
 
 std::string TimeZone::format_time(GridTime time) const {
@@ -98,6 +104,13 @@ GridTime TimeZone::parse_time(std::string_view label, std::string_view text,
     throw InputError(
         "{} must be a time such as 18:00, 2027-01-08 or 2027-01-08T18:00-01:00, got \"{}\"", label,
         text);
+  }
+  if (replaces_system_zone_) {
+    throw InputError(
+        "{}: \"{}\" has no offset, and the system's time zone has no IANA name; add an option such "
+        "as "
+        "--time-zone Atlantic/Azores",
+        label, text);
   }
   absl::CivilSecond civil = absl::ToCivilSecond(time, absl::UTCTimeZone());
   if (is_time_of_day) {

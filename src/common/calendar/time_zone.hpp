@@ -22,7 +22,8 @@ class TimeZone {
   /// `name` is an IANA name such as "Atlantic/Azores", or empty for UTC. Throws `InputError`.
   explicit TimeZone(std::string_view name);
 
-  /// Returns the zone that $TZ or /etc/localtime names, or UTC if that is no IANA name.
+  /// Returns the zone that $TZ or /etc/localtime names, or UTC if that is no IANA name. If the
+  /// system's time then differs from UTC, `parse_time` accepts only times with an offset.
   static TimeZone load_system_zone();
 
   std::string get_name() const { return zone_.name(); }
@@ -43,6 +44,7 @@ class TimeZone {
 
  private:
   absl::TimeZone zone_ = absl::UTCTimeZone();
+  bool replaces_system_zone_ = false;
 };
 
 }  // namespace zomara
