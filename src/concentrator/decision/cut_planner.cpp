@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/protocol/table_orders.hpp"
+#include "concentrator/decision/shed_bound.hpp"
 #include "concentrator/decision/silent_reservation.hpp"
 #include "concentrator/decision/split_rules.hpp"
 
@@ -344,12 +345,24 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
         std::max(request.limit_mw, incident_.net.mean_mw + schedule_.get_safe_surplus_mw(inertia));
     is_top_up = true;
   }
-  std::optional<CutSelection> selection = select_rank(entries, request);
+  // Most samples need no round, and so no bound.
+  if (!select_rank(entries, request)) {
+    return std::nullopt;
+  }
+  ShedBound bound(estimator.get_trace().get_means(), estimator.get_swing_model(), schedule_);
+  bound.add_openings(list_feeders(bound.get_first_index()));
+  for (const TrippedUnit& trip : estimator.get_trips()) {
+    bound.add_trip(trip);
+  }
+  if (begins_with_split(estimator, incident_)) {
+    bound.add_split(estimator.get_steps().front());
+  }
+  std::optional<CutSelection> selection = bound.select_bounded_rank(entries, request);
   // The wider limit is worth its risk only if it brings relief.
   if (selection && request.relief_mw > 0 &&
       is_under_shed(selection->expected_mw, incident_.net.mean_mw)) {
     request.relief_mw = 0;
-    selection = select_rank(entries, request);
+    selection = bound.select_bounded_rank(entries, request);
   }
   if (!selection) {
     return std::nullopt;

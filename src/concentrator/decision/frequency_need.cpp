@@ -31,9 +31,12 @@ constexpr double fault_error_sigmas = 2.5;
 /// The present fall of frequency is measured over this long.
 constexpr int fall_window_count = count_samples(200ms);
 
-/// After this long, exciters have stopped any dip that the grid survives, above this mean voltage.
-constexpr int exciter_count = count_samples(560ms);
-constexpr double critical_voltage_pu = 0.88;
+/// After this long, exciters have stopped most dips above this mean voltage.
+constexpr int exciter_count = count_samples(440ms);
+constexpr double critical_voltage_pu = 0.9;
+
+/// The swing between machines is turning if their speeds converge by this share in 100 ms.
+constexpr double turning_share = 0.15;
 
 /// Five times the noise of one bus's voltage.
 constexpr double min_decline_pu = 0.005;
@@ -80,6 +83,18 @@ bool is_voltage_collapsing(const DeficitEstimator& estimator, const ShedSchedule
     }
   }
   return now - first >= exciter_count && now - first < recovery_delay_count;
+}
+
+/// Whether the machines' swing, which lowers the voltage as it widens, is about to turn back.
+bool is_swing_turning(const FleetTrace& trace) {
+  const auto measure_range_hz = [&](SampleIndex index) {
+    const auto [lowest_hz, highest_hz] =
+        std::ranges::minmax(trace.find_frame(trace.find_next_index(index))->deviations_hz);
+    return highest_hz - lowest_hz;
+  };
+  const SampleIndex now = trace.get_means().get_newest_index();
+  return measure_range_hz(now) <
+         (1 - turning_share) * measure_range_hz(now - fall_window_count / 2);
 }
 
 /// Measures what frequency needs at the newest sample.
@@ -133,17 +148,22 @@ class NeedMeasurement {
   }
 
   /// A voltage collapse relieves so much load that frequency does not fall until machines slip.
-  /// That load is shed, because an over-shed is better than a blackout.
+  /// That load is shed, as far as the island survives it as a surplus. A second step would be too
+  /// late, so the one step waits until the swing has failed to turn.
   double size_voltage_mw() const {
     // An island with a surplus sheds nothing.
-    if (incident_.released_mw <= 0 || !is_voltage_collapsing(estimator_, schedule_)) {
+    if (incident_.released_mw <= 0 || !is_voltage_collapsing(estimator_, schedule_) ||
+        is_swing_turning(trace_)) {
       return 0;
     }
     const double dip_pu = 1 - trace_.get_means().get_point(now_).voltage_pu;
     const double mw = dip_pu * estimator_.get_header().load_mw();
     // The voltage has not answered the newest openings, which may be enough.
     const double unseen_mw = sum_unseen_mw(urgent_window_count);
-    return unseen_mw > mw / 2 ? 0 : mw - unseen_mw;
+    const double survivable_mw =
+        incident_.net.mean_mw - shed_.mw - shed_.shortfall_mw +
+        schedule_.get_survivable_surplus_mw(estimator_.get_swing_model().get_inertia(now_));
+    return unseen_mw > mw / 2 ? 0 : std::min(mw - unseen_mw, survivable_mw);
   }
 
   /// What returns frequency to the steady band in time, and keeps the governors' swing in it.

@@ -366,7 +366,8 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
   const double held_mw = sum_held_mw();
   const HeldTotal total{
       held_mw, held_mw > 0 && is_frequency_low(estimator.get_trace(), schedule_),
-      tally.incident.phase == Phase::shedding,
+      tally.incident.phase == Phase::shedding &&
+          now - tally.incident.last_index <= ShedSchedule::incident_count,
       is_frequency_urgent(estimator.get_trace(), schedule_,
                           held_mw / estimator.get_swing_model().get_inertia(now))};
   for (const Entry& entry : tally.held) {

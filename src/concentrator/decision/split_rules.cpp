@@ -51,8 +51,8 @@ double get_min_import_mw(const DeficitEstimator& estimator, const ShedSchedule& 
 }
 
 double get_survivable_surplus_mw(const DeficitEstimator& estimator, const ShedSchedule& schedule) {
-  return schedule.urgent_hz_per_s *
-         estimator.get_swing_model().get_inertia(estimator.get_newest_index());
+  return schedule.get_survivable_surplus_mw(
+      estimator.get_swing_model().get_inertia(estimator.get_newest_index()));
 }
 
 bool threatens_collapse(const DeficitEstimator& estimator, const IncidentDeficit& incident,

@@ -189,27 +189,31 @@ double DeficitEstimator::measure_deviation_hz(SampleIndex last) const {
 
 /// A fault accelerates the machines, so a fall counts only from nominal frequency or below. A
 /// resistive one slows them more than the loss would, and a fall then counts from its clearing.
-bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw) const {
-  const SampleIndex now = get_newest_index();
-  const double inertia = swing_model_->get_inertia(now);
+bool DeficitEstimator::has_frequency_fallen(SampleIndex before_index, double mw,
+                                            SampleIndex last) const {
+  const double inertia = swing_model_->get_inertia(last);
   double highest_hz = schedule_.surplus_hz / 2;
   for (const PowerStep& step : steps_) {
-    if (step.kind != Kind::cleared || step.last_index <= before_index) {
+    if (step.kind != Kind::cleared || step.last_index <= before_index || step.first_index > last) {
       continue;
     }
     highest_hz = 0;
-    const SampleIndex end = std::min(step.last_index + schedule_.jump_count, now);
+    const SampleIndex end = std::min(step.last_index + schedule_.jump_count, last);
     if (inertia * (measure_deviation_hz(step.before_index) - measure_deviation_hz(end)) >
         max_fall_share * mw * to_seconds((end - step.before_index) * sample_period)) {
       before_index = end;
     }
   }
   const double elapsed_s =
-      std::min(to_seconds((now - before_index - 2) * sample_period), max_fall_time_s);
+      std::min(to_seconds((last - before_index - 2) * sample_period), max_fall_time_s);
   return elapsed_s > 0 && (std::min(measure_deviation_hz(before_index), highest_hz) -
-                           get_trace().get_sustained_deviation_hz()) *
+                           get_trace().find_sustained_deviation_hz(last)) *
                                   inertia >
                               min_fall_share * mw * elapsed_s;
+}
+
+bool DeficitEstimator::has_imbalance(double mw) const {
+  return measure_imbalance_mw(fall_count) > mw / 2;
 }
 
 /// Phasors that recover slowly from a fault leave a step that fades with no further jump. It would

@@ -63,7 +63,15 @@ class DeficitEstimator {
   double measure_deviation_hz(SampleIndex last) const;
 
   /// Whether frequency has fallen as a loss of `mw` after sample `before_index` makes it.
-  bool has_frequency_fallen(SampleIndex before_index, double mw) const;
+  bool has_frequency_fallen(SampleIndex before_index, double mw) const {
+    return has_frequency_fallen(before_index, mw, get_newest_index());
+  }
+
+  /// The same, as of sample `last`.
+  bool has_frequency_fallen(SampleIndex before_index, double mw, SampleIndex last) const;
+
+  /// Whether the rotors, the governors and the load's relief are supplying most of `mw`.
+  bool has_imbalance(double mw) const;
 
   /// Whether it still falls as such a loss makes it.
   bool is_frequency_falling(double mw) const;

@@ -192,9 +192,8 @@ bool FleetTrace::detect_jump(const BusFrame& frame) {
   return is_jump;
 }
 
-double FleetTrace::get_sustained_deviation_hz() const {
-  const SampleIndex now = means_.get_newest_index();
-  return means_.find_median(&TracePoint::deviation_hz, now - 2 * jump_count_, now).value_or(0);
+double FleetTrace::find_sustained_deviation_hz(SampleIndex last) const {
+  return means_.find_median(&TracePoint::deviation_hz, last - 2 * jump_count_, last).value_or(0);
 }
 
 double FleetTrace::get_lowest_deviation_hz() const {

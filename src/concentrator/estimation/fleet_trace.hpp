@@ -56,7 +56,12 @@ class FleetTrace {
   const Trace& get_means() const { return means_; }
 
   /// The mean frequency, less any phase jump.
-  double get_sustained_deviation_hz() const;
+  double get_sustained_deviation_hz() const {
+    return find_sustained_deviation_hz(means_.get_newest_index());
+  }
+
+  /// The same, as of sample `last`.
+  double find_sustained_deviation_hz(SampleIndex last) const;
 
   /// The frequency that two buses have stayed below for longer than a phase jump lasts.
   double get_lowest_deviation_hz() const;

@@ -45,6 +45,31 @@ PowerEstimate sum_since(const DeficitEstimator& estimator, const PowerStep& step
   return estimator.sum_steps(first - steps.begin(), steps.size());
 }
 
+/// Whether frequency had had time to answer `held` before the next loss, and had not. That loss's
+/// fall then says nothing about it, and neither does later wander. `refute_steps` judges a fault.
+bool is_unanswered(const DeficitEstimator& estimator, const HeldStep& held) {
+  const PowerStep& step = *held.step;
+  const SampleIndex due_index = step.first_index + ShedSchedule::max_fault_count;
+  std::optional<SampleIndex> last;
+  const auto add_loss = [&](SampleIndex before_index) {
+    if (before_index >= step.first_index) {
+      last = std::min(last.value_or(before_index), before_index);
+    }
+  };
+  for (const TrippedUnit& trip : estimator.get_trips()) {
+    add_loss(trip.before_index);
+  }
+  for (const PowerStep& later : estimator.get_steps()) {
+    if (later.size.mean_mw > estimator.get_resolution_mw()) {
+      add_loss(later.before_index);
+    }
+  }
+  return !step.follows_fault && last > due_index &&
+         !estimator.has_frequency_fallen(
+             step.before_index, held.mw,
+             std::min(*last, step.first_index + ShedSchedule::lasting_loss_count));
+}
+
 }  // namespace
 
 bool is_step_sized(const HeldStep& held) {
@@ -98,6 +123,12 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   const bool outlasts_fault = age > ShedSchedule::max_fault_count;
   const bool outlasts_return = age >= ShedSchedule::lasting_loss_count;
 
+  // The openings of a shed can hide the fall, but not the imbalance that they leave.
+  const bool is_measured = has_fallen || estimator.has_imbalance(held.mw);
+
+  if (is_unanswered(estimator, held)) {
+    return false;
+  }
   // What a doubtful trip leaves may be a part of one fault.
   if (step.has_trip && !step.has_certain_trip && !outlasts_fault) {
     return false;
@@ -118,9 +149,10 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
   }
   // Frequency stays low after a shed, while a fault's errors can still pass for a further loss.
   // In a new island, the overvoltage after the shed even keeps it falling.
-  if (total.is_urgent && (is_located || !step.follows_fault ||
-                          (is_sized && estimator.is_frequency_falling(held.mw) &&
-                           !estimator.follows_split(newest, ShedSchedule::lasting_loss_count)))) {
+  if (total.is_urgent && is_measured &&
+      (is_located || !step.follows_fault ||
+       (is_sized && estimator.is_frequency_falling(held.mw) &&
+        !estimator.follows_split(newest, ShedSchedule::lasting_loss_count)))) {
     return true;
   }
   // The lines cannot carry a held loss, and machines will lose synchronism before frequency falls.
@@ -162,10 +194,10 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
       (is_located || (age >= schedule.confirmation_count && !step.may_return))) {
     return true;
   }
-  // The openings of a shed can hide the rotors' pickup and the fall.
+  // The openings of a shed can hide the rotors' pickup.
   return outlasts_fault &&
          ((is_located && exceeds_switching &&
-           ((step.has_pickup && has_fallen) || total.is_shedding)) ||
+           ((step.has_pickup && has_fallen) || (total.is_shedding && is_measured))) ||
           (has_fallen && ((total.mw > prompt_mw && !outlasts_return) ||
                           (total.is_low && total.mw > estimator.get_resolution_mw()) ||
                           (outlasts_return && exceeds_two_switchings))));

@@ -118,6 +118,9 @@ struct ShedSchedule {
     return safe_surplus_share * urgent_hz_per_s * inertia;
   }
 
+  /// A surplus this large takes frequency past its maximum, but not to the units' own protection.
+  double get_survivable_surplus_mw(double inertia) const { return urgent_hz_per_s * inertia; }
+
   double standalone_loss_mw;
   int jump_count;          ///< The frequency samples that one phase jump disturbs.
   int confirmation_count;  ///< By then the fall of frequency tells a loss from a phase jump.

@@ -80,10 +80,10 @@ struct Protection::Implementation : ProtectionState {
             local.decide_step({quality == SampleQuality::decaying, tables.get_opened_mw(),
                                load_ratio, opening_index, is_blocked})) {
       const bool is_loss = step->rule == LocalRule::share || step->rule == LocalRule::whole;
-      apply_step(now,
-                 {step->mw, is_loss ? wire::RULE_OWN_BOUND : wire::RULE_TOP_UP, step->onset_index,
-                  step->unit},
-                 output);
+      ShedStep own_step{step->mw, is_loss ? wire::RULE_OWN_BOUND : wire::RULE_TOP_UP,
+                        step->onset_index, step->unit};
+      own_step.mw = limit_step_mw(own_step);
+      apply_step(now, own_step, output);
     }
   }
 

@@ -27,6 +27,10 @@ struct ProtectionState {
 
   bool is_armed(Now now) const;
 
+  /// `step.mw`, or less if that is far beyond what the relay's own frequency shows. A trace with a
+  /// gap shows nothing, and limits nothing.
+  double limit_step_mw(const ShedStep& step) const;
+
   /// Opens the relay's own breaker, unless it is open, unsheddable or was just commanded.
   void command_trip(Now now, const ArmedPosition& position, const ShedStep& step,
                     ProtectionOutput& output);

@@ -77,6 +77,14 @@ bool RoundFollower::contradicts_round(const wire::ShedRound& round,
              to_grid_time(round.onset_ns());
 }
 
+/// Whether `round` adds far more to the earlier ones than the relay's own frequency shows. Such a
+/// round is wrong as a whole, so the cheapest ranks refuse it too.
+bool RoundFollower::exceeds_evidence(const wire::ShedRound& round) const {
+  ShedStep step = make_step(round);
+  step.mw -= state_.has_incident() ? round_amount_mw_ : 0;
+  return state_.tables.get_newest().header && state_.limit_step_mw(step) < step.mw;
+}
+
 /// No round allows for a relay that was disarmed when it was issued.
 bool RoundFollower::may_follow_round(const wire::ShedRound& round,
                                      const ArmedPosition& position) const {
@@ -139,11 +147,14 @@ void RoundFollower::back_up_round(Now now, const wire::IncidentSummary& summary,
 
 std::optional<ShedStep> RoundFollower::follow_round(Now now, const wire::IncidentSummary& summary,
                                                     ProtectionOutput& output) {
+  const wire::ShedRound& round = summary.round();
+  round_amount_mw_ = state_.has_incident() ? round_amount_mw_ : 0;
+  if (exceeds_evidence(round)) {
+    return std::nullopt;
+  }
   if (state_.settings.options.backup_trip) {
     back_up_round(now, summary, output);
   }
-  const wire::ShedRound& round = summary.round();
-  round_amount_mw_ = state_.has_incident() ? round_amount_mw_ : 0;
   const ShedStep step = make_step(round);
   auto position = state_.tables.get_newest().find_position(now.monotonic, round.order_id());
   if (!position && state_.tables.get_newest().row.state() != wire::FEEDER_DISARMED) {
@@ -199,7 +210,7 @@ void RoundFollower::follow_missed_round(Now now, std::uint32_t concentrator,
       to_sample_index(now.grid) - step.onset_index < ShedSchedule::standalone_count &&
       to_grid_time(state_.tables.get_latched().header->planned_ns()) <
           to_grid_time(round.issued_ns()) &&
-      may_follow_round(round, *position)) {
+      may_follow_round(round, *position) && !exceeds_evidence(round)) {
     state_.command_trip(now, *position, step, output);
   }
 }

@@ -32,6 +32,7 @@ class RoundFollower {
   };
 
   bool contradicts_round(const wire::ShedRound& round, const ArmedPosition& position) const;
+  bool exceeds_evidence(const wire::ShedRound& round) const;
   bool may_follow_round(const wire::ShedRound& round, const ArmedPosition& position) const;
   double bound_reach_mw(Now now, const wire::ShedRound& round) const;
   double get_reserved_mw(const wire::ShedRound& round) const;

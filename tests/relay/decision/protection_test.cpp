@@ -162,6 +162,33 @@ TEST_F(ProtectionTest, RefusesARankFarBeyondTheAmountWhileItsOwnTraceIsQuiet) {
   EXPECT_FALSE(deliver_summary(summary));
 }
 
+TEST_F(ProtectionTest, RefusesARoundWhileItsFrequencyRisesWithNoFallBefore) {
+  onset = now.grid + 400ms;
+  run_for(1s, -0.08);
+  EXPECT_FALSE(deliver_summary(make_summary()));
+}
+
+TEST_F(ProtectionTest, RefusesARoundFarBeyondItsOwnFall) {
+  onset = now.grid + sample_period;
+  run_for(400ms, 0.2);
+  wire::IncidentSummary summary = make_summary();
+  summary.mutable_round()->set_amount_mw(300);
+  EXPECT_FALSE(deliver_summary(summary));
+  summary.mutable_round()->set_amount_mw(40);
+  EXPECT_TRUE(deliver_summary(summary));
+}
+
+TEST_F(ProtectionTest, RefusesASecondLossThatItsTraceLacksDuringAnIncident) {
+  start_loss();
+  EXPECT_FALSE(deliver_summary(make_summary(own_rank - 1)));
+  run_for(1s, -0.085);
+  run_for(3s);
+  onset.reset();
+  wire::IncidentSummary summary = make_summary();
+  summary.mutable_round()->set_amount_mw(270);
+  EXPECT_FALSE(deliver_summary(summary));
+}
+
 TEST_F(ProtectionTest, FollowsARoundWhileAFaultBlocksItsSamples) {
   voltage_pu = 0.3;
   run_for(100ms);
