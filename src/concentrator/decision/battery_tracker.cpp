@@ -98,7 +98,9 @@ void BatteryTracker::add_reading(const BatteryReading& reading, bool is_commandi
   const bool is_complete = meter.is_online && !std::isnan(meter.mw);
   unheard_count_ = is_complete ? 0 : std::min(unheard_count_, max_unheard_count) + 1;
   failure_count_ = std::max(failure_count_ - 1, 0);
-  if (meter.is_online) {
+  // A trip clears the reported offset before the estimator confirms it and counts its loss.
+  const bool is_trip_unconfirmed = meter.is_online == false && reading.is_online;
+  if (meter.is_online && !is_trip_unconfirmed) {
     reported_mw_ = std::max(meter.offset_mw, 0.0F);
     energy_mwh_ = meter.energy_mwh;
     peak_mw_ = reported_mw_ > 0 ? std::max(peak_mw_, reported_mw_) : 0;
