@@ -10,6 +10,9 @@ namespace {
 constexpr double runback_share = 0.7;
 constexpr double trip_share = 0.8;
 
+/// A few machines hardly swing against each other, so this window measures their surplus.
+constexpr int surplus_window_count = count_samples(100ms);
+
 wire::UnitCommand make_command(std::size_t unit, double offset_mw, double held_mw) {
   wire::UnitCommand command;
   command.set_unit(unit);
@@ -39,9 +42,57 @@ void GenerationCut::add_split(double surplus_mw, const DeficitEstimator& estimat
       const double output_mw = values.get_mechanical_mw() - values.model.governor_mw;
       island_.units.push_back({&grid_->units[unit], output_mw});
       island_.demand_mw += output_mw;
+      // Another concentrator may have found the split, and commanded a trip, this much earlier.
+      for (SampleIndex index = split_index_ - ShedSchedule(options_).jump_count;
+           index < split_index_; ++index) {
+        const BalanceSample* sample = find_by_index(context.history, index);
+        if (sample != nullptr && sample->units[unit].meter.is_online == true) {
+          heard_indexes_[unit] = index;
+        }
+      }
     }
   }
   add_frame(estimator);
+}
+
+/// From a trip command until every concentrator has seen the open breaker.
+int GenerationCut::get_trip_count() const {
+  return readback_count_ + ShedSchedule(options_).get_settling_count();
+}
+
+/// A meter that fails after it has passed on a trip shows that trip to no other concentrator. So a
+/// unit whose meter has become silent counts as tripped, until the RoCoF shows its output.
+bool GenerationCut::is_presumed_tripped(const SurplusUnit& item,
+                                        const DeficitEstimator& estimator) {
+  const auto heard = heard_indexes_.find(get_index(item));
+  if (heard == heard_indexes_.end() || item.unit->control != UnitControl::trip) {
+    return false;
+  }
+  const SampleIndex now = estimator.get_newest_index();
+  if (now - heard->second < get_trip_count() + surplus_window_count) {
+    return true;
+  }
+  const auto get_output_mw = [](const SurplusUnit& unit) {
+    return unit.output_mw + unit.governor_mw - unit.runback.delivered_mw;
+  };
+  double surplus_mw = -island_.demand_mw;
+  double energy_mw_s = 0;
+  for (const SurplusUnit& other : island_.units) {
+    if (&other == &item || !other.is_tripping) {
+      surplus_mw += get_output_mw(other);
+      energy_mw_s += other.unit->get_kinetic_energy_mw_s();
+    }
+  }
+  const double fall_hz_per_s = estimator.get_trace()
+                                   .get_means()
+                                   .find_fall_hz_per_s(now - surplus_window_count, now)
+                                   .value_or(0);
+  const double measured_mw = -2 * energy_mw_s / options_.nominal_hz * fall_hz_per_s;
+  const bool is_running = measured_mw > surplus_mw - get_output_mw(item) / 2;
+  if (is_running) {
+    heard_indexes_.erase(heard);
+  }
+  return !is_running;
 }
 
 void GenerationCut::add_frame(const DeficitEstimator& estimator) {
@@ -55,7 +106,6 @@ void GenerationCut::add_frame(const DeficitEstimator& estimator) {
     return sample.index - split_index_ > ShedSchedule::incident_count ||
            !context.units.is_online(get_index(item), sample.index);
   });
-  const ShedSchedule schedule(options_);
   island_.deviation_hz = estimator.get_trace().get_sustained_deviation_hz();
   for (SurplusUnit& item : island_.units) {
     const std::size_t unit = get_index(item);
@@ -66,9 +116,13 @@ void GenerationCut::add_frame(const DeficitEstimator& estimator) {
     // A unit that still reports a closed breaker after its time has ignored the command.
     const auto trip = trip_indexes_.find(unit);
     const bool is_commanded = trip != trip_indexes_.end();
-    item.is_tripping = is_commanded && (values.meter.is_online != true ||
-                                        sample.index - trip->second <=
-                                            readback_count_ + schedule.get_settling_count());
+    if (values.meter.is_online == true) {
+      heard_indexes_[unit] = sample.index;
+      item.is_tripping = is_commanded && sample.index - trip->second <= get_trip_count();
+    } else {
+      item.is_tripping =
+          (is_commanded && values.meter.is_online == false) || is_presumed_tripped(item, estimator);
+    }
     const bool is_available =
         estimator.is_unit_armed(unit) && !is_commanded && values.meter.is_online == true;
     item.may_trip = is_available && item.unit->control == UnitControl::trip;
@@ -98,7 +152,8 @@ std::vector<wire::UnitCommand> GenerationCut::plan_commands(const DeficitEstimat
   std::vector<wire::UnitCommand> commands;
   for (const SurplusUnit& item : island_.units) {
     const std::size_t unit = get_index(item);
-    if (item.is_tripping) {
+    // A unit that is only presumed to have tripped receives no command.
+    if (item.is_tripping && (item.may_trip || trip_indexes_.contains(unit))) {
       trip_indexes_.emplace(unit, now);
       commands.push_back(make_command(unit, 0, 0));
       commands.back().set_is_trip(true);

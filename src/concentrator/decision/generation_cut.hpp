@@ -30,12 +30,16 @@ class GenerationCut {
 
  private:
   std::size_t get_index(const SurplusUnit& item) const { return item.unit - grid_->units.data(); }
+  int get_trip_count() const;
+  bool is_presumed_tripped(const SurplusUnit& item, const DeficitEstimator& estimator);
 
   const Grid* grid_;
   SystemOptions options_;
   int readback_count_;    ///< From a command until every concentrator has seen it in a frame.
   SurplusIsland island_;  ///< It has no unit unless a split has left a surplus.
   std::map<std::size_t, SampleIndex> trip_indexes_;  ///< By unit: when its trip was commanded.
+  /// By unit: the last sample at which its meter was heard, if a trip may have followed that.
+  std::map<std::size_t, SampleIndex> heard_indexes_;
   SampleIndex split_index_ = 0;
   SampleIndex planned_slot_ = -1;
   bool is_running_back_ = false;
