@@ -22,9 +22,11 @@ constexpr int trend_count = count_samples(140ms);
 constexpr double trend_sigmas = 2;
 
 /// The first sample that the end of the exchange has disturbed, if the history shows one.
+/// `bias_mw` is the error of each export of `measured_side`.
 std::optional<SampleIndex> find_exchange_end(const BalanceHistory& history,
                                              const IslandBalance& balance,
-                                             std::size_t measured_side, int jump_count) {
+                                             std::size_t measured_side, double bias_mw,
+                                             int jump_count) {
   std::vector<double> exchanges_mw;  // The newest first, each less its standard error.
   std::optional<SampleIndex> onset_index;
   double remaining_mw = 0;
@@ -32,7 +34,7 @@ std::optional<SampleIndex> find_exchange_end(const BalanceHistory& history,
   for (auto sample = history.rbegin();
        sample != history.rend() && sample->index >= balance.get_reference_index(); ++sample) {
     const PowerEstimate exported = balance.measure_exports(*sample).at(measured_side);
-    exchanges_mw.push_back(std::max(0.0, std::abs(exported.mean_mw) - exported.sigma_mw));
+    exchanges_mw.push_back(std::max(0.0, std::abs(exported.mean_mw - bias_mw) - exported.sigma_mw));
     if (std::ssize(exchanges_mw) <= jump_count) {
       continue;
     }
@@ -128,6 +130,23 @@ void refute_trips(const IslandBalance& balance, SampleIndex before_index,
   }
 }
 
+/// Unmetered generation that `balance` has put on the wrong side remains as an export of one island
+/// and an import of the other. A faulty meter shows in one only. Returns that export by side, or 0.
+std::array<double, 2> measure_misplaced_mw(const IslandBalance& balance,
+                                           const BalanceSample& sample) {
+  const std::array exports = balance.measure_exports(sample);
+  // The split has changed the line losses, which adds to one of the two.
+  const double mw = std::min(std::abs(exports[0].mean_mw), std::abs(exports[1].mean_mw));
+  // The standard error of an imbalance is that of the placement, which is what `mw` measures.
+  const double variance = std::pow(std::max(exports[0].sigma_mw, exports[1].sigma_mw), 2) -
+                          std::pow(balance.estimate_imbalances(sample.index)[0].sigma_mw, 2);
+  if (std::abs(exports[0].mean_mw + exports[1].mean_mw) > mw || mw > balance.get_supply_mw() ||
+      mw * mw < agreement_sigmas * agreement_sigmas * variance || mw < min_change_sigma_mw) {
+    return {};
+  }
+  return {std::copysign(mw, exports[0].mean_mw), std::copysign(mw, exports[1].mean_mw)};
+}
+
 }  // namespace
 
 GridSplit size_split(DeficitEstimator& estimator, const SplitFinding& finding, int jump_count) {
@@ -136,8 +155,10 @@ GridSplit size_split(DeficitEstimator& estimator, const SplitFinding& finding, i
   const IslandBalance balance(context, finding.sides, get_reference(history));
   const std::size_t measured_side = finding.measured_side;
   refute_trips(balance, finding.onset_index - ShedSchedule::max_fault_count, estimator);
-  const std::optional<SampleIndex> end_index =
-      find_exchange_end(history, balance, measured_side, jump_count);
+  const std::array misplaced_mw =
+      finding.is_dead ? std::array<double, 2>() : measure_misplaced_mw(balance, history.back());
+  const std::optional<SampleIndex> end_index = find_exchange_end(
+      history, balance, measured_side, misplaced_mw.at(measured_side), jump_count);
   const SampleIndex onset_index = end_index.value_or(finding.onset_index);
   SampleIndex before_index = onset_index - 1;
   for (const PowerStep& step : estimator.get_steps()) {
@@ -172,10 +193,12 @@ GridSplit size_split(DeficitEstimator& estimator, const SplitFinding& finding, i
   const double change_sigma_mw =
       std::hypot(min_change_sigma_mw, loss_change_share * imports[0].mean_mw);
   for (std::size_t side = 0; end_index && !finding.is_dead && side < imports.size(); ++side) {
-    const double error_mw = -exports.at(side).mean_mw;
-    if (imbalances.at(side).sigma_mw > change_sigma_mw &&
-        std::abs(error_mw) < agreement_sigmas * imbalances.at(side).sigma_mw &&
-        exports.at(side).sigma_mw < std::hypot(imbalances.at(side).sigma_mw, change_sigma_mw)) {
+    const bool is_uncertain =
+        imbalances.at(side).sigma_mw > change_sigma_mw &&
+        std::abs(exports.at(side).mean_mw) < agreement_sigmas * imbalances.at(side).sigma_mw &&
+        exports.at(side).sigma_mw < std::hypot(imbalances.at(side).sigma_mw, change_sigma_mw);
+    if (is_uncertain || misplaced_mw.at(side) != 0) {
+      const double error_mw = is_uncertain ? -exports.at(side).mean_mw : -misplaced_mw.at(side);
       imports.at(side) = {balance.measure_imports(before, side).at(side).mean_mw +
                               tripped_mw.at(side) + (side == 0 ? trend_mw : -trend_mw) - error_mw,
                           change_sigma_mw};
