@@ -10,10 +10,6 @@ constexpr double unmeasured_load_share = 0.03;  // Besides its response to volta
 constexpr double line_loss_error_share = 0.4;
 constexpr double modelled_swing_error_share = 0.15;
 
-double get_setpoint_mw(const UnitValues& values) {
-  return values.get_mechanical_mw() - values.model.governor_mw;
-}
-
 }  // namespace
 
 const BalanceSample& get_reference(const BalanceHistory& history) {
@@ -98,17 +94,28 @@ std::array<PowerEstimate, 2> IslandBalance::measure_imports(const BalanceSample&
   return imports;
 }
 
+const BalanceSample& IslandBalance::find_sample(SampleIndex index) const {
+  return *std::ranges::lower_bound(context_.history, index, {}, &BalanceSample::index);
+}
+
+/// A command may have moved a battery between `reference_` and `sample`, as it may have opened
+/// feeders.
+double IslandBalance::get_setpoint_mw(std::size_t unit, const BalanceSample& sample) const {
+  const bool is_battery = context_.grid.units[unit].control == UnitControl::relief;
+  const UnitValues& values = (is_battery ? sample : reference_).units[unit];
+  return values.get_mechanical_mw() - values.model.governor_mw;
+}
+
 std::array<PowerEstimate, 2> IslandBalance::estimate_imbalances(SampleIndex index) const {
   std::array<PowerEstimate, 2> deficits = losses_;
   const BalanceHistory& history = context_.history;
-  const BalanceSample& onset =
-      *std::ranges::lower_bound(history, index - 1, {}, &BalanceSample::index);
+  const BalanceSample& onset = find_sample(index - 1);
   for (Eigen::Index bus = 0; bus < onset.bus_tabled_mw.size(); ++bus) {
     deficits.at(sides_[bus]).mean_mw += onset.bus_tabled_mw[bus];
   }
   for (std::size_t unit = 0; unit < reference_.units.size(); ++unit) {
     if (context_.units.is_online(unit, history.back().index)) {
-      deficits.at(get_side(unit)).mean_mw -= get_setpoint_mw(reference_.units[unit]);
+      deficits.at(get_side(unit)).mean_mw -= get_setpoint_mw(unit, onset);
     }
   }
   return deficits;
@@ -119,7 +126,7 @@ std::array<double, 2> IslandBalance::sum_tripped_mw(SampleIndex index) const {
   for (std::size_t unit = 0; unit < reference_.units.size(); ++unit) {
     if (context_.units.is_online(unit, index) &&
         !context_.units.is_online(unit, context_.history.back().index)) {
-      tripped_mw.at(get_side(unit)) += get_setpoint_mw(reference_.units[unit]);
+      tripped_mw.at(get_side(unit)) += get_setpoint_mw(unit, find_sample(index));
     }
   }
   return tripped_mw;

@@ -43,6 +43,9 @@ class IslandBalance {
   std::size_t get_side(std::size_t unit) const {
     return sides_[to_index(context_.grid.units[unit].bus)];
   }
+  /// The first sample from `index` on.
+  const BalanceSample& find_sample(SampleIndex index) const;
+  double get_setpoint_mw(std::size_t unit, const BalanceSample& sample) const;
 
   const BalanceContext& context_;
   std::vector<std::uint8_t> sides_;
