@@ -116,18 +116,21 @@ void GenerationCut::add_frame(const DeficitEstimator& estimator) {
     // A unit that still reports a closed breaker after its time has ignored the command.
     const auto trip = trip_indexes_.find(unit);
     const bool is_commanded = trip != trip_indexes_.end();
+    const bool is_refuted =
+        values.meter.is_online == false && !context.units.get_status(sample, unit);
     if (values.meter.is_online == true) {
       heard_indexes_[unit] = sample.index;
       item.is_tripping = is_commanded && sample.index - trip->second <= get_trip_count();
     } else {
-      item.is_tripping =
-          (is_commanded && values.meter.is_online == false) || is_presumed_tripped(item, estimator);
+      item.is_tripping = (is_commanded && values.meter.is_online == false) ||
+                         (!is_refuted && is_presumed_tripped(item, estimator));
     }
-    const bool is_available =
-        estimator.is_unit_armed(unit) && !is_commanded && values.meter.is_online == true;
-    item.may_trip = is_available && item.unit->control == UnitControl::trip;
-    item.may_run_back =
-        item.may_trip || (is_available && item.unit->control == UnitControl::runback);
+    const bool is_available = estimator.is_unit_armed(unit) && !is_commanded;
+    const bool is_trippable = item.unit->control == UnitControl::trip;
+    item.may_trip = is_available && is_trippable && values.meter.is_online == true;
+    // A meter that has reported a false trip still passes on commands, but cannot confirm a trip.
+    item.may_run_back = is_available && (values.meter.is_online == true || is_refuted) &&
+                        (is_trippable || item.unit->control == UnitControl::runback);
     item.governor_mw = values.model.governor_mw;
     item.runback.advance_lags(*item.unit, item.output_mw, to_seconds(sample_period));
   }
