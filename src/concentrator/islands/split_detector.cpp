@@ -23,6 +23,9 @@ constexpr double error_sigmas = 3;
 constexpr float max_dead_pu = 0.1F;
 constexpr int min_dead_count = count_samples(200ms);
 
+/// By then, a fault that came with a loss of voltage has been cleared, and has left the balance.
+constexpr int supply_check_count = 2 * ShedSchedule::max_fault_count;
+
 /// A tenth of the relays can span one more bus than a tenth of the buses.
 bool exceeds_fault_budget(int count, std::size_t bus_count) {
   return 10 * (count - 1) > static_cast<int>(bus_count);
@@ -32,6 +35,20 @@ bool exceeds_fault_budget(int count, std::size_t bus_count) {
 bool has_exchange_ended(PowerEstimate exported, PowerEstimate imbalance) {
   return std::abs(exported.mean_mw) + error_sigmas * exported.sigma_mw <
          std::abs(imbalance.mean_mw) / 2;
+}
+
+/// Whether the units still supply `bus` at sample `index`, although it has had no voltage reading
+/// for `supply_check_count` samples. The balance keeps its last load, so a dead bus lowers that.
+bool is_still_supplied(const BalanceContext& context, std::size_t bus, SampleIndex index) {
+  const BalanceSample* before =
+      find_by_index(context.history, index - supply_check_count - ShedSchedule::max_fault_count);
+  if (before == nullptr || before->is_missing[bus] || context.history.back().index != index) {
+    return false;
+  }
+  const double change_mw = sum_injections_mva(context, context.history.back()).real().sum() -
+                           sum_injections_mva(context, *before).real().sum();
+  return std::abs(change_mw) <
+         std::max(before->loads_mw[static_cast<Eigen::Index>(bus)], ShedSchedule::min_loss_mw) / 2;
 }
 
 std::vector<const Line*> list_closed_lines(const Grid& grid,
@@ -124,15 +141,20 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
   Reading& reading = readings_.emplace_back(Reading{buses.index, buses.deviations_hz});
   dead_counts_.resize(buses.deviations_hz.size());
   unheard_counts_.resize(dead_counts_.size());
+  has_failed_input_.resize(dead_counts_.size());
   has_energized_bus_ = false;
   int returned_count = 0;
   remove_failed_sensors(estimator, reading.deviations_hz);
   for (std::size_t bus = 0; bus < dead_counts_.size(); ++bus) {
     reading.is_measured.push_back(!std::isnan(reading.deviations_hz[bus]));
     const bool is_dead = frame.is_heard[bus] && !(buses.voltages_pu[bus] > max_dead_pu);
-    has_energized_bus_ |=
-        buses.voltages_pu[bus] > max_dead_pu && dead_counts_[bus] > ShedSchedule::incident_count;
+    has_energized_bus_ |= buses.voltages_pu[bus] > max_dead_pu &&
+                          dead_counts_[bus] > ShedSchedule::incident_count &&
+                          !has_failed_input_[bus];
     dead_counts_[bus] = is_dead ? dead_counts_[bus] + 1 : 0;
+    if (dead_counts_[bus] == supply_check_count) {
+      has_failed_input_[bus] = is_still_supplied(context, bus, buses.index);
+    }
     returned_count += frame.is_heard[bus] && unheard_counts_[bus] > max_outage_count ? 1 : 0;
     unheard_counts_[bus] =
         frame.is_heard[bus] ? 0 : std::min(unheard_counts_[bus], max_outage_count) + 1;

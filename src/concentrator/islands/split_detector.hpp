@@ -21,7 +21,7 @@ class SplitDetector {
                                         std::span<const std::uint32_t> open_lines,
                                         const ReportedLines& reported_lines);
 
-  /// Whether the newest frame shows voltage at a bus that had none for longer than an incident.
+  /// Whether the newest frame shows voltage at a bus that was dead for longer than an incident.
   bool has_energized_bus() const { return has_energized_bus_; }
 
   /// Whether it ends a long outage of more buses than the fault budget allows.
@@ -53,6 +53,8 @@ class SplitDetector {
   bool has_returned_area_ = false;
   std::deque<Reading> readings_;
   std::vector<int> dead_counts_;  ///< By bus: the samples for which its relays have had no voltage.
+  /// By bus: whether it stayed supplied when its relays last lost their voltage.
+  std::vector<bool> has_failed_input_;
   std::vector<int> excluded_counts_;  ///< By bus: the samples for which it has been an outlier.
   std::vector<int> unheard_counts_;   ///< By bus: the samples for which none has been heard.
 };
