@@ -253,6 +253,7 @@ std::optional<SplitFinding> SplitDetector::find_dead_buses(
   }
   // A meter that fails with its bus's input is a step of the balance too.
   const BalanceSample& reference = get_reference(context.history);
+  bool has_stopped_unit = false;
   for (std::size_t unit = 0; unit < reference.units.size(); ++unit) {
     const Unit& data = context.grid.units[unit];
     const bool may_run = context.units.is_online(unit, context.history.back().index) ||
@@ -260,16 +261,23 @@ std::optional<SplitFinding> SplitDetector::find_dead_buses(
     if (may_run && data.is_synchronous() && sides[to_index(data.bus)] == 1) {
       return std::nullopt;
     }
+    has_stopped_unit |= sides[to_index(data.bus)] == 1 &&
+                        reference.units[unit].meter.is_online == true &&
+                        context.units.get_status(context.history.back(), unit) == false;
   }
   const IslandBalance balance(context, std::move(sides), reference);
   const double load_mw = balance.estimate_imbalances(onset_index)[1].mean_mw;
   // A short circuit draws power from the live side, and so does a load that is still supplied. The
-  // flows that take a longer path may have more losses.
+  // flows that take a longer path may have more losses. A battery may have supplied all of the load
+  // or more. Its stop is then the second signal, if no exchange remains.
   const bool has_load_gone = std::all_of(
       context.history.end() - min_dead_count / 2, context.history.end(),
       [&](const BalanceSample& sample) {
         const PowerEstimate exported = balance.measure_exports(sample)[0];
-        return exported.mean_mw + 2 * exported.sigma_mw < (1 - max_exchange_share) * load_mw;
+        return exported.mean_mw + 2 * exported.sigma_mw < (1 - max_exchange_share) * load_mw ||
+               (has_stopped_unit &&
+                std::abs(exported.mean_mw) <
+                    error_sigmas * exported.sigma_mw + max_exchange_share * std::abs(load_mw));
       });
   if (!has_load_gone) {
     return std::nullopt;
