@@ -28,7 +28,11 @@ Those two cases showed healthy breakers as unknown before, and did not arm in 60
 **What failed.** A share of 10% for requests, with claims that last longer on slower links, armed nothing at 64 feeders and 128 kbit/s: the one relay that
 made progress lost most of its requests.
 
+With 30%, a second tester found that 29 feeders at 64 kbit/s armed in 70 to 130 s, against 20 to 30 s before. The first guess, lost requests, was wrong, and longer claims made it worse.
+A trace of the downlink showed no room for the model: a substation with several slices got each of them three times, because the two backup copies were separate messages.
+The flood of requests had probably hidden that, since backup copies go only to relays whose reports are fresh. The copies now share the slice's bundle, and every case up to the refused rates arms within a study's 60 s.
+
 **Cost.** 59 to 64 feeders at 128 kbit/s passed a study and are now refused. On real processes, that case had shown a healthy substation as unknown for 10 s.
 
-**Tests.** `FrameAssembler.LimitedLinkCarriesAtMostHalfASecondOfEachSource`, `FrameAssembler.SplitFramesDivideTheMetersAndNotTheirSamples`,
+**Tests.** `ForwardingTest.BackupCopiesOfASliceCanShareItsBundle`, `FrameAssembler.LimitedLinkCarriesAtMostHalfASecondOfEachSource`, `FrameAssembler.SplitFramesDivideTheMetersAndNotTheirSamples`,
 `UplinkSchedule.RepeatedRequestsDelayNeitherFramesNorLogRecordsForLong` and `ScenarioParser.RejectsALinkThatIsTooSlowForASubstation`.

@@ -57,6 +57,11 @@ void TableDistributor::queue_backup_copies(GridTime now, const wire::Message& me
   const auto last =
       std::ranges::find(substation, FeederId{slice.rows().rbegin()->feeder()},
                         [](const ServedFeeder& feeder) { return feeder.report.feeder; });
+  // Copies that share the owners' message share their bundle on a limited link.
+  const Delivery& delivery = deliveries_[slice.rows(0).feeder()];
+  const auto copy = delivery.message && delivery.planned_ns == slice.header().planned_ns()
+                        ? delivery.message
+                        : std::make_shared<const wire::Message>(message);
   int count = 0;
   for (std::size_t offset = 1;
        offset + slice.rows_size() <= substation.size() && count < copy_count; ++offset) {
@@ -65,8 +70,7 @@ void TableDistributor::queue_backup_copies(GridTime now, const wire::Message& me
     // A relay that receives nothing still reports, but its table ages.
     if (feeder.has_reported_since(now - fan_out_time) &&
         feeder.report.table_age_ms * 1ms < max_current_table_age) {
-      backup_copies_.push_back(
-          {to_node(feeder.report.feeder), std::make_shared<wire::Message>(message)});
+      backup_copies_.push_back({to_node(feeder.report.feeder), copy});
       ++count;
     }
   }

@@ -76,6 +76,17 @@ TEST_F(ForwardingTest, ResendsSliceOnlyToRelayThatMissedIt) {
   EXPECT_EQ(list_sent({Role::relay, 1}, wire::Message::kTableSlice).size(), 1);
 }
 
+TEST_F(ForwardingTest, BackupCopiesOfASliceCanShareItsBundle) {
+  row_count = 4;
+  run_for(100ms);
+  deliver_slice(5);
+  run_for(2 * Concentrator::timer_period);
+  std::erase_if(outbox, [](const auto& item) { return !item.message->has_table_slice(); });
+  ASSERT_EQ(outbox.size(), row_count + 2);
+  EXPECT_EQ(std::ranges::count(outbox, outbox.front().message, &OutgoingMessage::message),
+            outbox.size());
+}
+
 TEST_F(ForwardingTest, LimitsTheRateOfResendsAndStillReachesEveryRelay) {
   row_count = grid.feeders.size();
   deliver_slice(5);
