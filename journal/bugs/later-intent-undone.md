@@ -28,3 +28,6 @@ and ends that restore.
 `RestoreOfAnEarlierReleaseKeepsItsIssueTime` and `NamedShed*`; `RotatingOutage.ClosesNoFeederThatHasSinceBeenShedByName`,
 `ShedOfASubstationTakesOverAnOpeningInFlight`, `RefusesA*IssuedBefore*` and `DelayedCommandDoesNotHideATripThatIsLoggedAfterIt`; the
 [explorer](switching-explorer.md#named-sheds-joined-restores-and-delayed-commands).
+
+**Reruns.** The testers' scripts no longer show these on real processes. A campaign of 305 s with rotating outages and 59 faults, on a new seed,
+found a command for each of its 82 manual openings and 119 closings.

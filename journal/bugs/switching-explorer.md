@@ -57,3 +57,6 @@ accepted any `resume` that was answered after the trip, and now needs one that w
 | `named_shed_stopped_without_alarm` | `shed_0_and_1_by_name` 2600, `links_fail` 2740 |
 
 That run took 50 core-seconds against 26 before, so the default now has fewer times and events for the new starts, and takes about 33.
+
+After the fixes, depth 2 reported two faults of the test: it read the alarms before their next evaluation, and took a restore of a feeder that a named
+shed had taken over for one of the plan's. With those corrected, every schedule of depth 2 kept every promise. Depth 3 was not repeated.
