@@ -72,6 +72,18 @@ a loss that did not happen, also during an incident or off nominal frequency, wh
 A round in the first two samples is exempt: a false one read 0.16 to 0.66, within the range of true ones.
 To read the jump only at the round's onset made a shielded bus refuse, and broke the order in `shielded-bus-refuses-round`.
 
+## Result and cost
+
+| Comparison with the previous build, on the same fresh seeds | Result |
+|---|---|
+| Closed-loop rig: 1,200 scenarios of 8 profiles, in both wirings. It has ideal relays, so it omits their check | 137 broken before and 136 after, with 101 collapses each. `splits` has 107 and 106 of the broken |
+| Relief in those | No single trip was later. With no meters, 5 second losses were: by 1, 1, 5, 18 and 218 ms. The last came 0.24 s after a trip, while that trip's feeders opened |
+| Studies: 24 `relief` scenarios in each wiring | No broken promise, and identical distributions of relief, amount and order |
+| The testers' six scripts, on real processes | None shows its bug. The gap before a trip shed 175 to 176 MW for 170, in 10 of 10 attempts |
+
+The three longest delays came with the fix for the medians. The machine was too loaded for larger sweeps of studies, so the p99 of relief was not measured again.
+Resistive faults, reclosing, oscillations, returning generation and drifting sensors were not worked on: frequency really falls in most of them, so the bound passes their rounds.
+
 ## `measure_earlier_mw`
 
 Its guard against an index beyond the newest sample had already been replaced by its cause. The whole grid dates a split, and a dead island's own samples can end before that.

@@ -7,6 +7,6 @@
 **Fix.** Every round passes `ShedBound`. An urgent step needs a fall or an imbalance of its size. Each relay checks a round, and its own steps, against its own trace.
 [The design entry](../shed-bound.md) has the options.
 
-**Cost.** One more pass over the ledger for each round. No trip was later in 1,200 scenarios of the closed-loop rig.
+**Cost.** One more pass over the ledger for each round. In 1,200 scenarios of the closed-loop rig, no single trip was later. With no meters, 5 second losses were, one of them by 218 ms.
 
 **Tests.** `ShedBoundProperty`, `ShedBound`, `ProtectionTest.RefusesARoundFarBeyondItsOwnFall` and the two tests beside it, and scenario `false-second-trip-has-no-jump`.
