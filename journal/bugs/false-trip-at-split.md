@@ -6,6 +6,7 @@
   reported it offline received no runback, even after that report had been refuted.
 - **Fix:** The flows confirm a fall of output only if the bus's phase has not advanced. A unit with a refuted trip is run back, but not tripped.
 - **What failed:** The first change alone ended the openings, but 3 of 6 studies still collapsed.
-- **Result:** None of those 6, with false trips of both units, collapses or opens a feeder in that island. One reaches 51.01 Hz.
+- **Result:** None of those 6, with false trips of both units, collapses or opens a feeder in that island. One reaches 51.01 Hz, and
+  the run on real processes 51.03 Hz.
 - **Cost:** A real trip at the end of an export needs the balance or the frequency to confirm it.
 - **Test:** `false-trip-at-split-in-surplus-island` with full wiring.
