@@ -18,13 +18,21 @@ A wrong clock was reproduced by the term that it leaves in a log.
 The term also rose when a log was sealed, although that founding might never confirm a write.
 
 **Fix.** Each restore and each start without a member has a random id. member.toml lists the ids that its data continues or has knowingly replaced.
-An id is pending until a second member joins, because no write is confirmed before that. A disk whose established ids include every other disk's wins,
+An id is pending until a majority has joined, because no write is confirmed before that. A disk whose established ids include every other disk's wins,
 and terms rank only equal sets. If no disk includes the others, only an operator's `--accept-data-loss` discards one.
 
 A founder also publishes the boot ids of the members whose disks it compared. A member that has restarted since may have an old disk, so it does not give
 that founder a majority while another member is absent.
 
 A voter published the term 0 whenever its etcd did not answer within 0.5 s, which hid it from the comparison of terms. It now keeps its last term.
+
+An independent tester of this fix found two regressions with five members:
+
+- An id was first established once any second member had joined. Two members that never served then outranked three that went on confirming writes.
+- The founder kept the boot ids after it had served. A member whose rejoin failed once then waited for the two omitted members for ever. They are now cleared.
+
+**Limit.** After `start-without --accept-data-loss` on a minority, the others may in fact still serve. If everything stops before that minority has rejoined,
+its log wins by its term, with a loss mark (`KnownIssueHistoryRules`).
 
 **Why three disks of five cannot decide.** Members 0 and 1 stop, 2, 3 and 4 confirm a write, and disk 2 reverts. Disks 0 to 2 are then the same, bit for bit, as if
 all five had stopped before that write.
@@ -42,4 +50,5 @@ all five had stopped before that write.
 - If one member fails and another restarts in the second between a founding and the first join, the store waits as at a cold start.
 - A join has one more call. A disk of an earlier build has no ids and competes by term, but a step of a founding's size in its term is a conflict.
 
-**Tests.** `HistoryRealTime.*`, each of which failed before, and `HistoryRules.*`.
+**Tests.** `HistoryRealTime.*`, each of which failed before, and `HistoryRules.*`. For the regressions,
+`FiveMembersRealTime.FoundingOfTwoMembersReplacesNoWriteOfTheOtherThree` and `FiveMembersRealTime.ThirdOfThreeVotersRejoinsAfterAFailedAttempt`.

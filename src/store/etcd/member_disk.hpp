@@ -25,7 +25,7 @@ using FoundingIds = std::set<std::uint64_t>;
 /// The foundings that a replica continues or has knowingly replaced.
 struct DiskHistory {
   FoundingIds established;
-  /// No other member is known to have joined since these, so they have confirmed no write.
+  /// No majority is known to have joined since these, so they have confirmed no write.
   FoundingIds pending;
 
   FoundingIds list_all() const {

@@ -107,7 +107,7 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
   }
   update_peer_url(member);
   DiskState founded = member.make_replica_state(decision.history);
-  // Until another member has joined, the restore must still outrank the logs of absent ones.
+  // Until a majority has joined, the restore must still outrank the logs of absent ones.
   if (decision.history.pending.contains(state.restore_id)) {
     founded.content = DiskContent::restored;
     founded.restore_id = state.restore_id;

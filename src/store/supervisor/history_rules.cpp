@@ -29,7 +29,7 @@ void discard_disk(MemberStatus& member) {
   member.clear_committed_write_term();
 }
 
-/// A founder can fail before it has recorded that another member joined it.
+/// A founder can fail before it has recorded that a majority joined it.
 void establish_joined_foundings(ClusterView& view) {
   FoundingIds joined;
   for (const std::optional<MemberStatus>& member : view.members) {

@@ -60,7 +60,7 @@ class Join {
     spdlog::info("joined through store:{}, caught up to index {}", leader_index_, target_index);
   }
 
-  /// The leader's history cannot change while it leads, so this is that of the copy.
+  /// The leader's foundings cannot change while it leads, so they are those of the copy.
   std::optional<DiskHistory> query_leader_history() {
     std::optional<MemberStatus> leader;
     wait_until("reading the leader's history", promotion_timeout, [&] {
@@ -70,7 +70,13 @@ class Join {
       return leader && leader->is_leader();
     });
     const std::optional<DiskHistory> history = decode_history(*leader);
-    return history ? std::optional(DiskHistory{history->list_all()}) : std::nullopt;
+    // A minority confirms nothing, and must not outrank a majority that still serves.
+    const auto list = call_leader(etcd::member_list_method);
+    const std::size_t voter_count =
+        std::ranges::count(list.members(), false, &etcd::Member::is_learner);
+    const bool completes_majority =
+        voter_count + 1 >= get_majority(member_.supervisors.get_target_count());
+    return history && completes_majority ? DiskHistory{history->list_all()} : history;
   }
 
   /// etcd permits one learner, so a member that cannot join must not keep others out.

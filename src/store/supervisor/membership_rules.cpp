@@ -237,7 +237,7 @@ std::optional<std::uint32_t> find_possible_successor(const ClusterView& view,
       ++unknown_count;
     }
   }
-  if (leader.is_serving() || leader.has_omitted_members() ||
+  if (leader.is_serving() || (leader.has_omitted_members() && leader.witness_boot_ids().empty()) ||
       unknown_count < get_majority(view.members.size())) {
     return std::nullopt;
   }

@@ -192,9 +192,9 @@ void become_voter(LocalMember& member, int& failure_count) {
     member.status_server.set_starting(1);
     return join_cluster(member, decision.leader_index);
   }
-  member.has_omitted_members = decision.omits_members && decision.accepts_data_loss;
+  member.has_omitted_members = decision.omits_members;
   for (const std::optional<MemberStatus>& witness : view.members) {
-    if (witness) {
+    if (witness && !(decision.omits_members && decision.accepts_data_loss)) {
       member.witness_boot_ids.push_back(witness->boot_id());
     }
   }

@@ -73,6 +73,9 @@ class VoterMonitor {
     }
     update_client_port(is_stalled);
     const bool is_serving = has_voter_majority_ && has_leader(status);
+    if (is_serving) {
+      member_.witness_boot_ids.clear();
+    }
     publish_status(status, is_serving);
     defragment_if_needed(status);
     clear_space_alarm(status);
@@ -206,12 +209,12 @@ class VoterMonitor {
       const std::size_t voter_count =
           std::count_if(list->members().begin(), list->members().end(),
                         [](const etcd::Member& entry) { return !entry.is_learner(); });
-      if (voter_count > 1) {
-        establish_history();
-      }
       const std::size_t majority = get_majority(member_.supervisors.get_target_count());
       has_voter_majority_ = voter_count >= majority;
       has_majority_quorum_ = get_majority(voter_count) >= majority;
+      if (has_voter_majority_) {
+        establish_history();
+      }
       member_.network.set_client_port_open(has_voter_majority_ && !is_stalled);
     }
   }

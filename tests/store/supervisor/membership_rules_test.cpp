@@ -1,6 +1,7 @@
 #include "store/supervisor/membership_rules.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/core/ids.hpp"
 #include "common/core/random.hpp"
@@ -363,6 +364,13 @@ TEST(HistoryRules, FoundingThatAMemberJoinedOutranksAnyTerm) {
   EXPECT_THAT(find_founders(view), ElementsAre(2));
   EXPECT_THAT(decide_start(2, view, view).history,
               testing::FieldsAre(ElementsAre(1, 3), ElementsAre(2, 4)));
+}
+
+TEST(KnownIssueHistoryRules, MajorityThatKeptServingOutranksAMinorityThatNeverServed) {
+  const MemberStatus serving = add_history(make_replica(2, 900), {});
+  const MemberStatus minority = add_history(make_replica(1'000'003, 500), {}, {1});
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(find_founders({{minority, serving, serving}}), ElementsAre(1)), "");
 }
 
 TEST(HistoryRules, OrdinaryColdStartAddsNoFounding) {
