@@ -135,7 +135,7 @@ def check_unit_trip(deployment):
     north_pid, south_pid = map(deployment.get_active_gateway_pid, ("north", "south"))
     os.kill(south_pid, signal.SIGSTOP)
     loss_mw = deployment.trip_largest_unit()
-    wait_until("a trip pulse has begun", lambda: any(deployment.breaker_servers[0].pulse_times_ns))
+    wait_until("a trip coil is on", lambda: any(deployment.breaker_servers[0].coils))
     os.kill(north_pid, signal.SIGKILL)
     wait_until("the failover raises an alarm",
                lambda: "device_gateway_down" in deployment.run_command("alarms"))
