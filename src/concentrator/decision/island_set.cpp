@@ -24,6 +24,13 @@ float get_deviation_hz(const IslandMonitor& island, BusId bus, const BusFrame& r
   return frame == nullptr ? NAN : frame->deviations_hz[island.get_grid().find_bus(bus).value()];
 }
 
+std::vector<std::size_t> merge_buses(const IslandMonitor& left, const IslandMonitor& right) {
+  std::vector<std::size_t> buses;
+  std::ranges::merge(left.get_grid().get_buses(), right.get_grid().get_buses(),
+                     std::back_inserter(buses));
+  return buses;
+}
+
 /// A dead area that was never an island of its own has rejoined, as after a blackout. Or an area is
 /// heard again that may have split off, and whose models would then show steps that are no losses.
 bool needs_restart(const IslandMonitor& island, SampleIndex index) {
@@ -66,23 +73,27 @@ void IslandSet::set_header(const wire::TableHeader& header) {
 }
 
 std::unique_ptr<IslandMonitor> IslandSet::make_monitor(std::vector<std::size_t> buses,
-                                                       const IslandMonitor& parent) const {
+                                                       const IslandMonitor& parent,
+                                                       const std::deque<GridFrame>& frames) const {
   auto island = std::make_unique<IslandMonitor>(*grid_, options_, std::move(buses));
   island->set_model(model_);
-  island->set_header(header_, model_, frames_.back());
-  island->continue_from(parent, frames_);
+  island->set_header(header_, model_, frames.back());
+  island->continue_from(parent, frames);
   return island;
 }
 
 /// The earlier samples do not balance, and what imbalance remains shows in the frequency.
 std::unique_ptr<IslandMonitor> IslandSet::make_rejoined_monitor(std::vector<std::size_t> buses,
                                                                 const IslandMonitor& parent) const {
-  auto island = make_monitor(std::move(buses), parent);
+  auto island = make_monitor(std::move(buses), parent, frames_);
   island->add_split(get_newest_index(), {}, true);
   return island;
 }
 
 void IslandSet::add_frame(GridFrame frame) {
+  if (monitors_.size() > 1) {
+    join_jumping_islands(frame.buses);
+  }
   frames_.push_back(std::move(frame));
   while (frames_.back().buses.index - frames_.front().buses.index > reference_count) {
     frames_.pop_front();
@@ -119,9 +130,9 @@ void IslandSet::split_island(std::size_t index, const GridSplit& split) {
   for (std::size_t bus = 0; bus < split.sides.size(); ++bus) {
     buses.at(split.sides[bus]).push_back(parent->get_grid().get_buses()[bus]);
   }
-  monitors_[index] = make_monitor(std::move(buses[0]), *parent);
+  monitors_[index] = make_monitor(std::move(buses[0]), *parent, frames_);
   monitors_[index]->add_split(split.onset_index, split.deficits[0], follows_loss);
-  monitors_.push_back(make_monitor(std::move(buses[1]), *parent));
+  monitors_.push_back(make_monitor(std::move(buses[1]), *parent, frames_));
   monitors_.back()->add_split(split.onset_index, split.deficits[1], follows_loss);
 }
 
@@ -135,10 +146,31 @@ void IslandSet::join_islands() {
                                      get_deviation_hz(*from, line.from_bus, readings) -
                                          get_deviation_hz(*to, line.to_bus, readings),
                                      from->has_machine() && to->has_machine())) {
-      std::vector<std::size_t> buses;
-      std::ranges::merge(from->get_grid().get_buses(), to->get_grid().get_buses(),
-                         std::back_inserter(buses));
-      from = make_rejoined_monitor(std::move(buses), from->has_machine() ? *from : *to);
+      from = make_rejoined_monitor(merge_buses(*from, *to), from->has_machine() ? *from : *to);
+      to.reset();
+      std::erase(monitors_, nullptr);
+    }
+  }
+}
+
+/// A loss soon after a resynchronization shows the closed line itself. The joined island starts
+/// before `readings`, so that it finds and sizes that loss.
+void IslandSet::join_jumping_islands(const BusFrame& readings) {
+  const BusFrame& previous = frames_.back().buses;
+  const auto has_new_jump = [&](const IslandMonitor& island) {
+    return island.has_machine() && !island.has_loss_before(readings.index) &&
+           has_phase_fallen(previous, readings, island.get_grid().get_buses());
+  };
+  for (std::size_t index = 0; index < grid_->lines.size(); ++index) {
+    std::unique_ptr<IslandMonitor>& from = monitors_[find_island(grid_->lines[index].from_bus)];
+    std::unique_ptr<IslandMonitor>& to = monitors_[find_island(grid_->lines[index].to_bus)];
+    const std::optional<SampleIndex> closing_index =
+        from == to ? std::nullopt : ties_.find_probable_closing(index);
+    if (closing_index && previous.index + 1 == readings.index && has_new_jump(*from) &&
+        has_new_jump(*to)) {
+      const auto first = std::ranges::lower_bound(
+          frames_, *closing_index, {}, [](const GridFrame& frame) { return frame.buses.index; });
+      from = make_monitor(merge_buses(*from, *to), *from, {first, frames_.end()});
       to.reset();
       std::erase(monitors_, nullptr);
     }

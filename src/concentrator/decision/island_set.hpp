@@ -48,11 +48,13 @@ class IslandSet {
 
  private:
   std::unique_ptr<IslandMonitor> make_monitor(std::vector<std::size_t> buses,
-                                              const IslandMonitor& parent) const;
+                                              const IslandMonitor& parent,
+                                              const std::deque<GridFrame>& frames) const;
   std::unique_ptr<IslandMonitor> make_rejoined_monitor(std::vector<std::size_t> buses,
                                                        const IslandMonitor& parent) const;
   void split_island(std::size_t index, const GridSplit& split);
   void join_islands();
+  void join_jumping_islands(const BusFrame& readings);
   void correct_membership();
   void move_bus(BusId bus, std::size_t to_island);
   void sort_monitors();

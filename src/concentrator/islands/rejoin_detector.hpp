@@ -1,10 +1,17 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <span>
 
-#include "model/signatures/shed_schedule.hpp"
+#include "concentrator/facts/bus_frame.hpp"
 
 namespace zomara {
+
+/// Whether the phase of most of `buses` has jumped back from `previous` to `frame`, as at a loss.
+/// No open line passes such a jump on.
+bool has_phase_fallen(const BusFrame& previous, const BusFrame& frame,
+                      std::span<const std::size_t> buses);
 
 /// Finds a closed line between two islands. Their loads wander apart, so only a closed line holds
 /// the angle between them.
@@ -13,6 +20,10 @@ class RejoinDetector {
   /// `slip_hz` is the difference of the frequencies at the ends of `line`, or NaN. Returns whether
   /// the line is closed. `has_machines` means that each island has one.
   bool add_slip(std::size_t line, SampleIndex index, double slip_hz, bool has_machines);
+
+  /// If the angle across `line` has held for long enough that a common phase jump proves it closed,
+  /// returns the sample since which it has.
+  std::optional<SampleIndex> find_probable_closing(std::size_t line) const;
 
  private:
   struct Tie {
