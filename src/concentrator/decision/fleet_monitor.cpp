@@ -11,7 +11,7 @@
 namespace zomara {
 namespace {
 
-/// A concentrator that hears relays sends an update for each sample. Two may be lost.
+/// A concentrator that follows the grid sends an update for each sample. Two may be lost.
 constexpr Duration peer_timeout = 3 * sample_period + sample_period / 2;
 
 /// A round is repeated at this interval, against loss, until it expires.
@@ -27,6 +27,10 @@ constexpr std::size_t entry_overhead_size = 3;
 /// A concentrator may have missed an onset or a round in a longer gap.
 constexpr Duration max_frame_gap = 5 * sample_period;
 
+/// The weight of a missed sample decays with this time constant. A gap of a few samples then weighs
+/// as much as a restart 6 to 9 s ago, whose incident has nearly ended.
+constexpr double gap_decay_time_s = 2;
+
 /// The balance needs this much of a baseline.
 constexpr Duration min_history_time = 100ms;
 
@@ -41,6 +45,14 @@ bool is_valid_header(const wire::TableHeader& header, GridTime now) {
   return is_past(header.planned_ns()) && is_past(header.telemetry_ns()) &&
          std::isfinite(std::reduce(header.unit_output_mw().begin(), header.unit_output_mw().end(),
                                    header.load_mw()));
+}
+
+/// A trace lacks every sample before `history_start`. Returns the start of a trace with no gap
+/// whose missed samples weigh as much as those and `missed_count` more at `now`.
+GridTime add_missed_samples(GridTime history_start, GridTime now, SampleIndex missed_count) {
+  const double weight = std::exp(to_seconds(history_start - now) / gap_decay_time_s) +
+                        to_seconds(missed_count * sample_period) / gap_decay_time_s;
+  return now + from_seconds(gap_decay_time_s * std::log(std::min(weight, 1.0)));
 }
 
 }  // namespace
@@ -125,7 +137,7 @@ void FleetMonitor::prefetch_reading(const wire::SubstationReading& reading) cons
 
 void FleetMonitor::add_reading(GridTime now, std::uint32_t sender,
                                const wire::SubstationReading& reading) {
-  peers_[sender].update_time = now;
+  peers_[sender].reading_time = now;
   ledger_.add_reading(now, reading);
   frames_.add_reading(now, second_concentrators_[reading.substation()] == sender ? 1 : 0, reading);
   record_deviation(now, reading.deviation_hz());
@@ -142,6 +154,7 @@ bool FleetMonitor::handle_update(GridTime now, std::uint32_t sender, const wire:
   if (sender >= peers_.size() || sender == index_ || update.history_start_ns() < 0) {
     return false;
   }
+  peers_[sender].update_time = now;
   peers_[sender].history_start = to_grid_time(update.history_start_ns());
   peer_idle_time_ = update.is_idle() ? now : peer_idle_time_;
   // The sender may have a later revision of the grid, so an unknown index is no error.
@@ -163,10 +176,11 @@ bool FleetMonitor::handle_update(GridTime now, std::uint32_t sender, const wire:
 }
 
 void FleetMonitor::send_update(GridTime now, const std::shared_ptr<wire::Message>& message,
-                               Outbox& outbox) const {
+                               Outbox& outbox) {
+  peers_[index_].update_time = now;
   wire::FactUpdate& update = *message->mutable_fact_update();
   update.set_sent_ns(to_nanoseconds(now));
-  update.set_history_start_ns(to_nanoseconds(std::min(peers_[index_].history_start, now)));
+  update.set_history_start_ns(to_nanoseconds(std::min(history_start_, now)));
   update.set_is_idle(!summary_start_);
   send_to_each(peer_ids_, message, outbox);
 }
@@ -205,7 +219,7 @@ void FleetMonitor::send_facts(GridTime now, Outbox& outbox) {
 }
 
 bool FleetMonitor::is_peer_heard(GridTime now, std::uint32_t index) const {
-  return now - peers_[index].update_time <= peer_timeout;
+  return now - peers_[index].reading_time <= peer_timeout;
 }
 
 /// A substation has two concentrators, so every one is in view while at most one is not heard.
@@ -214,8 +228,8 @@ bool FleetMonitor::has_whole_view(GridTime now) const {
   return now - frame_time_ <= peer_timeout && std::ranges::count_if(peers_, is_absent) <= 1;
 }
 
-/// A concentrator that has followed the grid for less than a peer may have missed a loss, so it
-/// only passes on that peer's rounds.
+/// A concentrator that has followed the grid for less than a peer may have missed a loss, and
+/// one with a gap may size it wrongly, so it only passes on that peer's rounds.
 bool FleetMonitor::is_deferring(GridTime now, const Peer& peer) const {
   const auto knows_more = [&](const Peer& other) {
     return now - other.update_time <= peer_timeout &&
@@ -244,21 +258,38 @@ DecisionTurn FleetMonitor::find_turn(GridTime now) const {
   return {own_turn, count};
 }
 
+/// The peers hear of missed samples at once, and this concentrator defers from its next frame on.
+/// It then knows whether they have missed them too.
+void FleetMonitor::record_frame(GridTime now, SampleIndex missed_count) {
+  if (now - std::exchange(frame_time_, now) > max_frame_gap) {
+    // Frames that were only late keep the baseline.
+    const bool has_baseline = missed_count == 0 && history_start_ < now;
+    history_start_ = has_baseline ? std::max(history_start_, now - min_history_time) : now;
+  }
+  peers_[index_].history_start = history_start_;
+  if (missed_count > 0) {
+    history_start_ = add_missed_samples(history_start_, now, missed_count);
+  }
+}
+
 void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
   if (!islands_.is_ready() || !ledger_.has_all_rows()) {
     return;
   }
   bool has_new_frame = false;
   while (std::optional<GridFrame> frame = frames_.take_frame(now, ledger_)) {
-    if (now - std::exchange(frame_time_, now) > max_frame_gap) {
-      peers_[index_].history_start = now;
-    }
+    record_frame(now, frame->missed_count);
     ledger_.set_frame_index(frame->buses.index);
     islands_.add_frame(std::move(*frame));
     has_new_frame = true;
   }
   if (!has_new_frame) {
     return;
+  }
+  // A concentrator whose substations are silent, or that serves none, has no reading to forward.
+  if (now - peers_[index_].reading_time > sample_period + sample_period / 2 ||
+      history_start_ != peers_[index_].history_start) {
+    send_update(now, std::make_shared<wire::Message>(), outbox);
   }
   const bool may_decide =
       options_.scheme == Scheme::adaptive && !options_.naive_independent_shares && can_decide(now);

@@ -46,6 +46,7 @@ class FleetMonitor {
   /// Whether the frequency of `bus` contradicts the other buses.
   bool is_bus_excluded(BusId bus) const { return islands_.is_bus_excluded(bus); }
 
+  /// Whether concentrator `index` forwards readings, which shows that it reaches its relays.
   bool is_peer_heard(GridTime now, std::uint32_t index) const;
 
   std::size_t get_island_count() const { return islands_.get_monitors().size(); }
@@ -54,14 +55,15 @@ class FleetMonitor {
  private:
   struct Peer {
     GridTime update_time = distant_past;
+    GridTime reading_time = distant_past;  ///< Of the newest update with a substation's reading.
     GridTime history_start = GridTime::max();
   };
 
   void prefetch_reading(const wire::SubstationReading& reading) const;
   void add_reading(GridTime now, std::uint32_t sender, const wire::SubstationReading& reading);
+  void record_frame(GridTime now, SampleIndex missed_count);
   void record_deviation(GridTime now, double deviation_hz);
-  void send_update(GridTime now, const std::shared_ptr<wire::Message>& message,
-                   Outbox& outbox) const;
+  void send_update(GridTime now, const std::shared_ptr<wire::Message>& message, Outbox& outbox);
   bool has_whole_view(GridTime now) const;
   bool is_deferring(GridTime now, const Peer& peer) const;
   bool can_decide(GridTime now) const;
@@ -84,7 +86,8 @@ class FleetMonitor {
   GridTime summary_time_;
   GridTime peer_idle_time_ = distant_past;  ///< When a peer last sent no summaries.
   std::optional<GridTime> summary_start_;
-  GridTime frame_time_ = distant_past;  ///< When the newest frame was taken.
+  GridTime frame_time_ = distant_past;        ///< When the newest frame was taken.
+  GridTime history_start_ = GridTime::max();  ///< As sent to the peers.
   GridTime low_reading_time_ = distant_past;
 };
 

@@ -259,7 +259,12 @@ std::optional<GridFrame> FrameBuilder::take_frame(GridTime now, const ShedLedger
     }
     if (has_readings) {
       GridFrame frame = build_frame(slot, ledger);
+      const bool is_partial =
+          slot.substation_count + taken_substation_count_ / sources_per_stopped_one <
+          taken_substation_count_;
+      frame.missed_count = taken_index_ == 0 ? 0 : index - taken_index_ - (is_partial ? 0 : 1);
       taken_index_ = index;
+      taken_substation_count_ = slot.substation_count;
       reading_delays_.decay_delays();
       meter_delays_.decay_delays();
       return frame;

@@ -39,6 +39,9 @@ struct GridFrame {
   std::vector<MeterSample> meters;  ///< By unit.
   /// The grid has carried these changes since they happened, so `tabled_mw` takes them in slowly.
   std::vector<Reread> rereads;
+  /// The samples since the previous frame that had no reading, and this one if it lacks more of
+  /// that frame's substations than the fault budget explains.
+  SampleIndex missed_count = 0;
 };
 
 /// Joins the readings of substations and meters into one frame for each sample.
@@ -115,6 +118,7 @@ class FrameBuilder {
   std::vector<SubstationState> substations_;
   std::vector<float> voltages_pu_;
   SampleIndex taken_index_ = 0;
+  std::size_t taken_substation_count_ = 0;
   DelayTracker reading_delays_;
   DelayTracker meter_delays_;
 };

@@ -263,11 +263,12 @@ class Concentrator::Implementation {
       tables_.queue_backup_copies(now.grid, message, *slice,
                                   shard_.get_feeders(grid_.feeders[feeder].substation));
     }
-    for (const wire::TableRow& row : slice->rows()) {
-      if (shard_.find_feeder(row.feeder()) != nullptr) {
-        models_.prefetch_model(now.monotonic, slice->model_hash(), sender);
-        break;
-      }
+    // A concentrator that serves no substation still decides, for which it needs a model.
+    const auto is_served = [this](const wire::TableRow& row) {
+      return shard_.find_feeder(row.feeder()) != nullptr;
+    };
+    if (shard_.get_substations().empty() || std::ranges::any_of(slice->rows(), is_served)) {
+      models_.prefetch_model(now.monotonic, slice->model_hash(), sender);
     }
     monitor_.handle_slice(now.grid, slice);
     return true;

@@ -39,6 +39,20 @@ class FrameBuilderTest : public testing::Test {
   FrameBuilder frames{grid};
 };
 
+TEST_F(FrameBuilderTest, CountsSamplesWithNoReadingOrFewSubstationsAsMissed) {
+  const auto get_missed_count = [&](SampleIndex index, std::size_t substation_count) {
+    for (std::uint32_t substation = 0; substation < substation_count; ++substation) {
+      add_reading(index, substation);
+    }
+    return take_frame(to_sample_time(index + 1)).value().missed_count;
+  };
+  EXPECT_EQ(get_missed_count(first_index, 40), 0);
+  EXPECT_EQ(get_missed_count(first_index + 1, 36), 0);
+  EXPECT_EQ(get_missed_count(first_index + 2, 24), 1);
+  EXPECT_EQ(get_missed_count(first_index + 3, 24), 0);
+  EXPECT_EQ(get_missed_count(first_index + 7, 40), 3);
+}
+
 TEST_F(FrameBuilderTest, BusWhoseRelaysAreMostlyBlockedIsMissing) {
   ReportMerger merger(grid, {});
   for (const auto& [substation, blocked_count] : {std::pair(0, 1), std::pair(1, 2)}) {
