@@ -62,7 +62,8 @@ void BatteryRelief::add_frame(const GridFrame& frame, const DeficitEstimator& es
       reading.trip_mw = trip.unit == unit ? trip.output.mean_mw : reading.trip_mw;
     }
     if (!context.units.is_metered(context.history.back(), unit) ||
-        reading.meter.is_online != reading.is_online) {
+        reading.meter.is_online != reading.is_online ||
+        estimator.find_false_jump(unit) != nullptr) {
       reading.meter.mw = NAN;
     }
     battery.is_armed = estimator.is_unit_armed(unit);
@@ -78,11 +79,19 @@ void BatteryRelief::add_frame(const GridFrame& frame, const DeficitEstimator& es
         point.mw += tracker.get_relief_mw();
       }
     }
+    const double delivered_mw = tracker.get_relief_mw();
     exchange_relief(battery);
-    if (battery.is_commanded || (tracker.is_heard() && frame.meters[unit].is_online)) {
-      const double lost_mw = relief_mw - tracker.get_relief_mw() - faded_mw;
-      lost_mw_ += lost_mw > 1e-6 ? lost_mw : 0;
+    lost_mw_ += delivered_mw - tracker.get_relief_mw();
+    const double failed_mw = relief_mw - delivered_mw - faded_mw;
+    if ((battery.is_commanded || (tracker.is_heard() && frame.meters[unit].is_online)) &&
+        (failed_mw > 1e-6 || (failed_mw < 0 && tracker.has_failed()))) {
+      failure_ = {index_, std::max(0.0, failure_.mw + failed_mw)};
     }
+  }
+  // A meter alone opens nothing. Frequency is the second signal that relief has failed.
+  if (is_frequency_low_ || index_ - failure_.index > ShedSchedule::incident_count) {
+    lost_mw_ += is_frequency_low_ ? failure_.mw : 0;
+    failure_.mw = 0;
   }
   record_relief();
 }

@@ -24,8 +24,8 @@ class BatteryRelief {
   /// Takes back up to `mw`, but none of the relief from before sample `first_index`.
   void lower_relief(double mw, SampleIndex first_index);
 
-  /// The relief that has failed, or that an emptying battery has given up, since the last
-  /// `list_commands`. The units have not taken it over.
+  /// The relief whose failure frequency has confirmed, or that an emptying battery has given up,
+  /// since the last `list_commands`. The units have not taken it over.
   double get_lost_mw() const { return lost_mw_; }
 
   /// Call it after each decision. The relief is kept while `is_needed` or frequency is low, and
@@ -56,6 +56,7 @@ class BatteryRelief {
   int response_count_ = 0;  ///< From a command until the slowest battery has delivered it.
   std::vector<Battery> batteries_;
   std::deque<ReliefPoint> history_;  ///< Each change of the total.
+  ReliefPoint failure_;  ///< The failed relief that only meters show, and its newest change.
   SampleIndex index_ = 0;
   bool is_frequency_low_ = false;
   double lost_mw_ = 0;

@@ -1,4 +1,4 @@
-// The part of DeficitEstimator that checks the trips that meters report.
+// The part of DeficitEstimator that checks the trips and jumps that meters report.
 
 #include "concentrator/estimation/deficit_estimator.hpp"
 
@@ -14,6 +14,9 @@ constexpr double min_fall_share = 0.04;
 
 /// The flows must differ from those of a running unit by this many of their standard errors.
 constexpr double min_flow_sigmas = 2.5;
+
+/// The noise of a meter and of the balance keeps a false jump within this share of its step.
+constexpr double max_jump_misfit_share = 0.35;
 
 }  // namespace
 
@@ -42,7 +45,7 @@ DeficitEstimator::ClaimResult DeficitEstimator::test_claim(const TripClaim& clai
     return ClaimResult::confirmed;
   }
   if (recorder_.get_units().is_metered(history.back(), claim.unit)) {
-    if (std::abs(output_mw) < get_resolution_mw() / 2) {
+    if (std::abs(predict_output(states_, claim.unit, before).mean_mw) < get_resolution_mw() / 2) {
       return ClaimResult::confirmed;
     }
     if (const ClaimResult result = test_claimed_flow(claim, before); result != ClaimResult::open) {
@@ -149,7 +152,44 @@ SampleIndex DeficitEstimator::find_trip_index(std::uint32_t unit) const {
                               : std::min(step->first_index, history.back().index);
 }
 
+/// A real change of a unit's output leaves the balance as it is, and a real step moves the unit's
+/// model too. So a step of the size by which one meter has left its model is that meter's error.
+const PowerStep* DeficitEstimator::find_false_jump(std::size_t unit) const {
+  const BalanceHistory& history = recorder_.get_history();
+  const BalanceSample& newest = history.back();
+  const UnitSources& units = recorder_.get_units();
+  if (!units.is_metered(newest, unit) || units.get_status(newest, unit) == false) {
+    return nullptr;
+  }
+  for (auto step = steps_.rbegin();
+       step != steps_.rend() && newest.index - step->last_index <= location_count; ++step) {
+    const BalanceSample* before = find_by_index(history, step->before_index);
+    if ((step->kind != PowerStep::Kind::located && step->kind != PowerStep::Kind::unlocated) ||
+        step->last_index >= newest.index || step->has_trip || before == nullptr ||
+        !units.is_metered(*before, unit)) {
+      continue;
+    }
+    const double jump_mw = measure_meter_offset_mw(history, unit, *before, step->last_index + 1);
+    if (std::abs(jump_mw) > estimate_model_error_mw(newest, *grid_, unit) &&
+        std::abs(step->size.mean_mw - jump_mw) < max_jump_misfit_share * std::abs(jump_mw)) {
+      return &*step;
+    }
+  }
+  return nullptr;
+}
+
+void DeficitEstimator::reject_false_jumps() {
+  for (std::size_t unit = 0; unit < grid_->units.size(); ++unit) {
+    const PowerStep* step = find_false_jump(unit);
+    if (step != nullptr && get_newest_index() - step->last_index == location_count) {
+      recorder_.reject_meter(unit, step->before_index + 1);
+      fit_steps();
+    }
+  }
+}
+
 void DeficitEstimator::check_claims() {
+  reject_false_jumps();
   const BalanceSample& sample = recorder_.get_history().back();
   UnitSources& units = recorder_.get_units();
   for (std::uint32_t unit = 0; unit < sample.units.size(); ++unit) {

@@ -39,6 +39,10 @@ class DeficitEstimator {
   /// The unit still runs, whatever the flows or its meter have shown.
   void refute_trip(std::uint32_t unit);
 
+  /// The recent step that a jump of the unit's meter explains, if any. The meter is rejected once
+  /// that has lasted for a few samples.
+  const PowerStep* find_false_jump(std::size_t unit) const;
+
   /// The sum of the steps that ended at most a fault's duration before sample `index`, or later.
   PowerEstimate sum_recent_steps(SampleIndex index) const;
 
@@ -153,6 +157,7 @@ class DeficitEstimator {
   void add_scanned_trips(const UnitStates& previous_states);
 
   SampleIndex find_trip_index(std::uint32_t unit) const;
+  void reject_false_jumps();
   void check_claims();
   PowerEstimate measure_claimed_loss(const TripClaim& claim, double output_mw) const;
   bool are_flows_hidden(const TripClaim& claim) const;

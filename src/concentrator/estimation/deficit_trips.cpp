@@ -26,10 +26,18 @@ PowerEstimate DeficitEstimator::predict_output(const UnitStates& states, std::ui
                                           swing_error_share * values.swing_mw)};
   if (recorder_.get_units().is_metered(sample, unit)) {
     // The model lags a ramp. What no swing or sag explains of the meter's reading is that lag.
-    const auto bus = static_cast<Eigen::Index>(to_index(grid_->units[unit].bus));
-    const double lag_mw = values.meter.mw - values.get_model_mw();
-    const double error_mw = max_lag_sigmas * modelled.sigma_mw + values.swing_mw + values.upset_mw +
-                            2 * std::abs((1 - sample.voltages_pu[bus]) * modelled.mean_mw);
+    // A lag lasts, so one that an earlier sample lacks is a faulty reading.
+    const auto get_lag_mw = [&](const BalanceSample* item) -> double {
+      return item != nullptr && recorder_.get_units().is_metered(*item, unit)
+                 ? item->units[unit].meter.mw - item->units[unit].get_model_mw()
+                 : 0;
+    };
+    const double earlier_lag_mw =
+        get_lag_mw(find_by_index(recorder_.get_history(), sample.index - schedule_.jump_count));
+    const double error_mw =
+        max_lag_sigmas * modelled.sigma_mw + estimate_model_error_mw(sample, *grid_, unit);
+    const double lag_mw = std::clamp(get_lag_mw(&sample), std::min(earlier_lag_mw, 0.0) - error_mw,
+                                     std::max(earlier_lag_mw, 0.0) + error_mw);
     return {modelled.mean_mw + lag_mw * std::max(0.0, 1 - std::pow(error_mw / lag_mw, 2)),
             modelled.sigma_mw};
   }

@@ -46,6 +46,26 @@ float compute_swing_mw(const UnitValues& earlier, const UnitValues& values) {
 
 }  // namespace
 
+double measure_meter_offset_mw(const BalanceHistory& history, std::size_t unit,
+                               const BalanceSample& before, SampleIndex first_index) {
+  const UnitValues& start = before.units[unit];
+  const auto first = std::ranges::lower_bound(history, first_index, {}, &BalanceSample::index);
+  double sum_mw = 0;
+  for (auto sample = first; sample != history.end(); ++sample) {
+    const UnitValues& values = sample->units[unit];
+    sum_mw += values.meter.mw - values.get_inertial_mw() - start.get_mechanical_mw() -
+              (values.model.governor_mw - start.model.governor_mw);
+  }
+  return sum_mw / static_cast<double>(history.end() - first);
+}
+
+double estimate_model_error_mw(const BalanceSample& sample, const Grid& grid, std::size_t unit) {
+  const UnitValues& values = sample.units[unit];
+  const auto bus = static_cast<Eigen::Index>(to_index(grid.units[unit].bus));
+  return values.swing_mw + values.upset_mw +
+         2 * std::abs((1 - sample.voltages_pu[bus]) * values.get_mechanical_mw());
+}
+
 bool UnitSources::is_rejected(std::size_t unit, SampleIndex index) const {
   return index >= units_[unit].first_rejected_index && index <= units_[unit].last_rejected_index;
 }
@@ -173,6 +193,61 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
   }
 }
 
+/// A unit synchronizes with no load, so a meter that shows more at once starts nothing. Telemetry
+/// then starts the unit, if it runs.
+void UnitSources::check_start(BalanceHistory& history, const Grid& grid, std::size_t unit) {
+  Record& record = units_[unit];
+  const BalanceSample& sample = history.back();
+  if (!is_metered(sample, unit) || sample.units[unit].meter.is_online != true ||
+      is_online(unit, sample.index)) {
+    return;
+  }
+  if (record.start_index != never &&
+      sample.index - record.trip_index <= ShedSchedule::incident_count) {
+    // A reading that contradicts a recent trip may be stale, until `check_meter` can tell that.
+    if (std::ssize(history) >= frozen_count &&
+        history.end()[-frozen_count].units[unit].meter.is_online != true) {
+      reject_meter(unit, sample.index, history);
+      record.last_rejected_index = sample.index;
+    }
+    return;
+  }
+  if (std::abs(sample.units[unit].meter.mw) > max_noise_share * grid.units[unit].rating_mva) {
+    return reject_meter(unit, sample.index - lookback_count, history);
+  }
+  record.start_index = sample.index;
+  record.output_error = {};
+  record.trip_index = never;
+}
+
+/// A model that has replaced a meter lags a ramp. Once the meter is believed again, that lag is
+/// spread over the samples without it, because a change of source is no step of the balance.
+void UnitSources::align_model(BalanceHistory& history, const Grid& grid, std::size_t unit) {
+  const auto has_meter = [&](const BalanceSample& sample) { return is_metered(sample, unit); };
+  if (std::ssize(history) <= lookback_count) {
+    return;
+  }
+  const auto end = history.end() - lookback_count;
+  if (has_meter(end[-1]) || !is_online(unit, end[-1].index) ||
+      !std::all_of(end, history.end(), has_meter)) {
+    return;
+  }
+  const double lag_mw = measure_meter_offset_mw(history, unit, end[-1], end->index);
+  if (std::abs(lag_mw) < max_noise_share / 4 * grid.units[unit].rating_mva +
+                             estimate_model_error_mw(history.back(), grid, unit)) {
+    return;
+  }
+  const auto first =
+      std::find_if(std::make_reverse_iterator(end), history.rend(), has_meter).base();
+  for (auto sample = first; sample != end; ++sample) {
+    const double share = first == history.begin() ? 1
+                                                  : static_cast<double>(sample - first + 1) /
+                                                        static_cast<double>(end - first);
+    sample->units[unit].offset_mva += static_cast<float>(share * lag_mw);
+  }
+  ++revision_;
+}
+
 /// The model takes a commanded offset from the meter or, without one, from the nameplate's lags.
 void UnitSources::follow_command(BalanceSample& sample, const Unit& data, std::size_t unit,
                                  bool is_upset) {
@@ -226,15 +301,9 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
     if (is_metered(sample, unit)) {
       check_meter(history, grid, unit);
     }
-    const bool is_running = is_metered(sample, unit) && values.meter.is_online.value_or(false);
-    if (is_running && !is_online(unit, sample.index) &&
-        (record.start_index == never ||
-         sample.index - record.trip_index > ShedSchedule::incident_count)) {
-      record.start_index = sample.index;
-      record.output_error = {};
-      record.trip_index = never;
-    }
-    if (is_running) {
+    check_start(history, grid, unit);
+    if (is_metered(sample, unit) && values.meter.is_online.value_or(false)) {
+      align_model(history, grid, unit);
       const float noise_mw = max_noise_share / 4 * grid.units[unit].rating_mva;
       // A sag scales the meter's reading at once, and lasts until it is known as a fault.
       const auto bus = static_cast<Eigen::Index>(to_index(grid.units[unit].bus));

@@ -18,6 +18,14 @@ struct UnitOutput {
   std::complex<double> mva;
 };
 
+/// How far the meter of `unit` reads above a model that keeps its setpoint of `before`, as a mean
+/// from sample `first_index` on. It is NaN if one of those has no reading.
+double measure_meter_offset_mw(const BalanceHistory& history, std::size_t unit,
+                               const BalanceSample& before, SampleIndex first_index);
+
+/// How much of such an offset a swing, a fault or a sag can explain.
+double estimate_model_error_mw(const BalanceSample& sample, const Grid& grid, std::size_t unit);
+
 /// Knows which units run, and which meters can be believed. A later finding applies to the earlier
 /// samples too.
 class UnitSources {
@@ -110,6 +118,8 @@ class UnitSources {
   void follow_command(BalanceSample& sample, const Unit& data, std::size_t unit, bool is_upset);
   bool is_rejected(std::size_t unit, SampleIndex index) const;
   void check_meter(BalanceHistory& history, const Grid& grid, std::size_t unit);
+  void check_start(BalanceHistory& history, const Grid& grid, std::size_t unit);
+  void align_model(BalanceHistory& history, const Grid& grid, std::size_t unit);
 
   std::vector<Record> units_;
   std::uint64_t revision_ = 0;

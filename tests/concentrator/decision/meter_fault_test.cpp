@@ -62,5 +62,30 @@ TEST(MeterFault, ReadingsStayRejectedAfterAScanThatPrecedesTheFault) {
   EXPECT_THAT(FleetRig(scenario).run_scenario(), HoldsPromises());
 }
 
+/// Returns the MW that open from 13 s on, when `fault` begins. Batteries relieve an earlier trip.
+double sum_late_openings_mw(std::string_view fault) {
+  FleetRig rig(parse_scenario(
+      fmt::format("duration_s = 20\ngrid = '{}/examples/batteries'\ndispatch = 'peak'\nevent = ["
+                  "{{at_s = 2.007, type = 'unit_trip', unit = 'G05'}},"
+                  "{{at_s = 13, unit = 'B01', {}}}]",
+                  ZOMARA_SOURCE_DIRECTORY, fault),
+      "case.toml"));
+  rig.run_scenario();
+  double mw = 0;
+  for (const auto& row : rig.get_record().breakers) {
+    mw += row.time_s > 13 ? row.mw : 0;
+  }
+  return mw;
+}
+
+TEST(MeterFault, ABatterysMeterOpensNoFeeder) {
+  for (const char* fault : {"magnitude = 0.5", "magnitude = 0.9", "magnitude = 1.5",
+                            "magnitude = 0, duration_s = 0.25"}) {
+    EXPECT_EQ(sum_late_openings_mw(fmt::format("type = 'meter_fault', state = 'gain', {}", fault)),
+              0)
+        << fault;
+  }
+}
+
 }  // namespace
 }  // namespace zomara
