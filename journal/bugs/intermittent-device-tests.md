@@ -16,12 +16,13 @@ the openings. Its breakers have no counter, so a span of over 60 ms can hide a c
 - **In the test,** the software devices ran at a lower priority than the hosts, on the same cores. They now have real-time
   priority if the test may set it.
 
-The two changes were not measured apart. With both, it passed 28 of 28 runs.
+The two changes were not measured apart. With both, it passed 31 of 31 runs.
 
 ## MixedProtocols
 
 CI's log is lost, so the cause of that one failure is not known. Three of 14 runs failed here before the last fix, each beside
-a third deployment. Two lost the store for over 8 s. In the other, a takeover took 1.3 s.
+a tester's script with real-time priority. One lost the store for over 8 s. In one, starved gateways were killed repeatedly and no
+restore was accepted. In the third, a takeover took 1.3 s.
 
 - **In the product,** [a takeover waited for a thread of low priority](slow-gateway-takeover.md), and
   [a trip before the first poll lost its cause](trip-before-first-poll.md). Either fails this test.
@@ -29,14 +30,14 @@ a third deployment. Two lost the store for over 8 s. In the other, a takeover to
   it raise its limits first. Gateways then stalled for 36 ms under load, and their standbys killed them. A privileged test now
   enters only a network namespace.
 
-After these it passed 21 of 21 runs.
+After these it passed 24 of 24 runs.
 
 ## Wrong guesses
 
 - That the failover at the trip made the feeders unobserved. The trace showed the new gateway polling 240 ms before the trips.
 - That the check of a GOOSE interface waits for the kernel's routing lock. It takes that lock only to bind a new interface.
 - A wait for the start of the trip pulse, in place of a coil that is on, cannot miss the pulse. It was undone, because the
-  gateway could then be killed after the pulse.
+  gateway could then be killed after the pulse. It was in place for 15 of those 31 runs, and 21 of those 24.
 
 ## What remains
 
