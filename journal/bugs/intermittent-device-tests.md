@@ -7,8 +7,8 @@
 
 ## Commissioning: every shed feeder was `unobserved`
 
-It failed 5 of 12 runs. The failover was not the cause. In both traced failures, one Modbus poll took about 65 ms, just after
-the openings. Its breakers have no counter, so a span of over 60 ms can hide a crew's closing and opening.
+It failed 5 of 12 runs. The failover was not the cause. In both traced failures, one Modbus poll took about 65 ms: once just
+after the openings, and once 2 s later. Its breakers have no counter, so a span of over 60 ms can hide a crew's closing and opening.
 
 - **In the product,** that rule ignored the 0.24 s in which no breaker recloses, except for the one poll that showed the
   opening. Those are the busiest moments of a host. It now counts from the last closed reading, whichever poll is late:
