@@ -158,18 +158,13 @@ Subscription::Result Subscription::accept_message(const ReceivedMessage& receive
         return invalidate_values(received, {RejectionCause::mismatched,
                                             "allData has another structure than the data set"});
       }
-      for (std::size_t index = 0; is_same_state && index < values.size(); ++index) {
-        if (values[index] != values_[index]) {
-          unannounced_indexes_.insert(index);
-        }
-      }
       values_ = std::move(values);
       data_ = message.data;
     } catch (const InputError& error) {
       return invalidate_values(received, {RejectionCause::malformed, error.what()});
     }
   }
-  const bool is_announced = !is_same_state && !std::exchange(unannounced_indexes_, {}).empty();
+  const bool is_announced = !is_same_state && std::exchange(announced_values_, values_) != values_;
   Result result{
       .has_changed = has_other_data || is_announced || !is_continuous || !is_valid(received.time),
       .gap_start = position_ && !is_continuous ? std::optional(arrival_time_) : std::nullopt};

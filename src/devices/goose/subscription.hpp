@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "devices/goose/configuration.hpp"
 
@@ -48,10 +47,10 @@ class Subscription {
   bool is_valid(GridTime now) const { return now <= expiry_; }
   /// By the index of the block's attributes. Call it only while `is_valid`.
   const std::vector<DataValue>& get_values() const { return values_; }
-  /// Whether the attribute `index` has changed without a new stNum. That is normal for one with no
-  /// trigger option, such as a time stamp, and a fault for an input.
+  /// Whether the attribute `index` differs from the value that its stNum announced. That is normal
+  /// for one with no trigger option, such as a time stamp, and a fault for an input.
   bool has_unannounced_change(std::size_t index) const {
-    return unannounced_indexes_.contains(index);
+    return values_.at(index) != announced_values_.at(index);
   }
   /// Whether frames have arrived only on the other network for over `device_timeout`.
   bool is_network_silent(std::size_t network_index, GridTime now) const;
@@ -90,7 +89,7 @@ class Subscription {
   GridTime arrival_time_;
   std::string data_;
   std::vector<DataValue> values_;
-  std::set<std::size_t> unannounced_indexes_;
+  std::vector<DataValue> announced_values_;  ///< Of the first accepted frame of its stNum.
   GridTime expiry_ = GridTime::min();
   std::array<Network, max_goose_interface_count> networks_;
   std::deque<Position> history_;  ///< The last accepted frame of each recent state.

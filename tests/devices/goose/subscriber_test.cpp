@@ -246,6 +246,19 @@ TEST_F(SubscriberTest, ChangeWithoutANewStateNumberIsInvalid) {
   EXPECT_EQ(read_position().value, 0);
 }
 
+TEST_F(SubscriberTest, ValueIsValidAgainOnceItEqualsTheAnnouncedValue) {
+  const std::uint64_t state_time = message.state_time;
+  std::uint32_t sequence_number = 0;
+  for (const char bits : {open_bits, open_bits, closed_bits}) {
+    set_state(5, bits);
+    message.state_time = state_time;
+    message.sequence_number = ++sequence_number;
+    EXPECT_EQ(deliver_frame().has_value(), sequence_number != 2);
+    EXPECT_EQ(read_position().value.has_value(), sequence_number == 3);
+  }
+  EXPECT_EQ(read_position().value, 1);
+}
+
 TEST_F(SubscriberTest, ChangeWithoutANewStateNumberAffectsNoOtherAttribute) {
   const std::uint64_t state_time = message.state_time;
   counter_bytes = "\7";
