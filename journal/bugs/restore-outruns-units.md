@@ -29,3 +29,8 @@ reports as `under_restore`, because it counts the starting unit's capacity (`Kno
 **Limits.** The first step of a restore does not wait, because it must start within 15 s. A coordinator that starts during a ramp does not know of it.
 
 **Tests.** `RestoreScenario.DoesNotOutrunAUnitOnItsStartRamp`, `RestorePace.WaitsWhileFrequencyFallsTowardTheEdgeOfTheBand`.
+
+**Regression.** An independent tester found that a restore timed out during a 10-minute start ramp, because a step was sized with the starting unit's
+headroom and then waited as a whole. A step now shrinks until it needs no starting unit, and keeps its first feeder
+(`RestorePace.ShrinksAStepThatNeedsAStartingUnit`). If that feeder alone needs the unit, the restore still waits and stops after 60 s, and a rotating
+outage's steps do not shrink.

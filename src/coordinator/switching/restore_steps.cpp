@@ -79,7 +79,12 @@ std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
   const double remaining_mw = program.has_requested_mw()
                                   ? program.requested_mw() - program.switched_mw()
                                   : std::numeric_limits<double>::infinity();
-  return limit_closing_step(candidates, remaining_mw, context, state);
+  std::vector<FeederId> step = limit_closing_step(candidates, remaining_mw, context, state);
+  // That limit includes the headroom of units on their start ramps.
+  while (step.size() > 1 && needs_starting_unit(step, context, state)) {
+    step.pop_back();
+  }
+  return step;
 }
 
 GridTime find_last_closing_time(const SwitchingContext& context,

@@ -393,6 +393,18 @@ TEST(RestoreProperty, KeepsOrderStepSizeAndReserveForRandomLoads) {
   }
 }
 
+TEST(RestorePace, ShrinksAStepThatNeedsAStartingUnit) {
+  SwitchingFixture fixture;
+  // The inertia carries 2.7 MW inside the steady band, and one feeder's pickup is 1.95 MW.
+  fixture.context.kinetic_energy_mw_s = 500;
+  fixture.context.starting_headroom_mw = 100;
+  fixture.apply_command(RestoreCommand{});
+  fixture.advance_time(20s);
+  EXPECT_EQ(fixture.state.restore().status(), wire::PROGRAM_COMPLETED);
+  EXPECT_EQ(fixture.switched_feeders.size(), 6);
+  EXPECT_THAT(fixture.steps, testing::Each(testing::SizeIs(1)));
+}
+
 TEST(RestorePace, WaitsWhileFrequencyFallsTowardTheEdgeOfTheBand) {
   SwitchingFixture fixture;
   fixture.apply_command(RestoreCommand{});
