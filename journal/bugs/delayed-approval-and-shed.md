@@ -14,3 +14,7 @@ reading. A shed that was issued between two requests of one restore, or before a
 that the shed orders nothing.
 
 **Tests.** `DelayedCommand.ApprovalDoesNotUndoALaterChange`, `DelayedCommand.ManualShedRunsOnceALaterRestoreIsRefused`.
+
+**Regression.** An independent tester found that a delayed shed took a named feeder from a rotating outage after the later restore had fixed its scope
+without it, so neither program closed the feeder. Such a shed is `superseded` again, and the plan keeps the feeder
+(`DelayedCommand.NamedShedTakesNoFeederFromARotatingOutageBeforeALaterRestore`).

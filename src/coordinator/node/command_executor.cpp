@@ -12,7 +12,9 @@
 #include "coordinator/node/proposals.hpp"
 #include "coordinator/node/setting_changes.hpp"
 #include "coordinator/node/settings.hpp"
+#include "coordinator/switching/held_openings.hpp"
 #include "coordinator/switching/program.hpp"
+#include "coordinator/switching/shed_selection.hpp"
 #include "coordinator/switching/switching.hpp"
 #include "coordinator/tables/line_status.hpp"
 #include "coordinator/tables/shadow_settings.hpp"
@@ -245,18 +247,30 @@ void add_proposal_subject(const OperatorCommand& command, const stored::Settings
   }
 }
 
+bool takes_outage_opening(const ManualShedCommand& shed, const Observations& node, GridTime now) {
+  const SwitchingContext context = node.make_switching_context(now);
+  return std::ranges::any_of(
+      select_named_feeders(shed, {}, context, node.switching).feeders, [&](FeederId feeder) {
+        return is_outage_opening(feeder, context[feeder].breaker, node.switching);
+      });
+}
+
 /// Returns the shed of `command` if it only precedes a restore that has no answer yet, and that
-/// would have suspended it.
+/// would have suspended it. That restore's scope omits the openings of a rotating outage, so it
+/// could not undo a shed that takes one over.
 const ManualShedCommand* find_suspended_shed(const Observations& node,
                                              const OperatorCommand& command,
-                                             const stored::AuditEntry& entry) {
+                                             const stored::AuditEntry& entry, GridTime now) {
+  const auto* shed = std::get_if<ManualShedCommand>(std::get_if<SwitchingCommand>(&command.action));
   const bool precedes_restore =
       node.switching.restore().status() == wire::PROGRAM_STARTING &&
       std::ranges::all_of(node.switching.requests(), [&](const wire::RestoreRequest& request) {
         return is_after_issue(entry, to_grid_time(request.issued_ns()));
       });
-  return precedes_restore && find_superseding_audit_entry(node.get_state(), entry) == nullptr
-             ? std::get_if<ManualShedCommand>(std::get_if<SwitchingCommand>(&command.action))
+  return shed != nullptr && precedes_restore &&
+                 find_superseding_audit_entry(node.get_state(), entry) == nullptr &&
+                 !takes_outage_opening(*shed, node, now)
+             ? shed
              : nullptr;
 }
 
@@ -276,7 +290,8 @@ CommandEffect apply_new_command(const Observations& node, const OperatorCommand&
              find_superseding_audit_entry(state, effect.outcome) == nullptr) {
     // The later restore only suspends the shed, which would resume if that is refused.
     visitor(SwitchingCommand(AbortCommand{.keeps_restore = true}));
-  } else if (const ManualShedCommand* shed = find_suspended_shed(node, command, effect.outcome)) {
+  } else if (const ManualShedCommand* shed =
+                 find_suspended_shed(node, command, effect.outcome, now)) {
     ManualShedCommand suspended = *shed;
     suspended.precedes_restore = true;
     visitor(SwitchingCommand(suspended));

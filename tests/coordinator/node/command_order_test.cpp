@@ -60,6 +60,26 @@ TEST_F(DelayedCommand, ManualShedRunsOnceALaterRestoreIsRefused) {
   EXPECT_TRUE(run_until([&] { return !switch_orders.back().is_close(); }, 20s));
 }
 
+TEST_F(DelayedCommand, NamedShedTakesNoFeederFromARotatingOutageBeforeALaterRestore) {
+  ASSERT_EQ(
+      execute_command(OutagePlanCommand{.mw = 9.9, .end = Duration(1h), .slot_duration = 30min})
+          .status,
+      CommandStatus::accepted);
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  const FeederId held_feeder{switch_orders.back().feeder()};
+  wire::LogRecord record = open_breaker(to_index(held_feeder));
+  record.set_cause(wire::CAUSE_OPERATOR);
+  deliver_records({record});
+  run_for(35s);
+  issue_time = now.grid;
+  run_for(1s);
+  feeders[0].obeys_close_orders = false;
+  ASSERT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::unknown);
+  EXPECT_EQ(deliver_command(ManualShedCommand{.feeders = {held_feeder}}), "superseded");
+  EXPECT_EQ(get_leader().get_switching_state().rotating_outage().outage_plan().held_openings_size(),
+            1);
+}
+
 TEST_F(DelayedCommand, AbortDoesNotStopALaterManualShed) {
   execute_command(ManualShedCommand{10});
   EXPECT_EQ(deliver_command(AbortCommand{}), "superseded");
