@@ -106,21 +106,38 @@ INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile,
                          testing::ValuesIn(list_wired_files(list_scenario_files())),
                          format_test_name);
 
-/// Each of these files shows an open bug, whose kinds of violation its comments `expected_failure`
-/// name. Where the full wiring differs, comments `expected_with_full_wiring` name its kinds. A
-/// wiring with `none` holds every promise. A fix moves its file to tests/sim/study/scenarios.
+/// Each of these files shows an open bug. Its comments `expected_failure` name every kind of
+/// violation, with the sum of its sizes. Where the full wiring differs, comments
+/// `expected_with_full_wiring` name its own. A wiring with `none` holds every promise. A fix moves
+/// its file to tests/sim/study/scenarios.
 using KnownFailure = ScenarioFile;
+using SizesByKind = std::map<std::string, double>;
 
-std::set<std::string> read_comment_values(const Scenario& scenario, const std::string& key) {
+/// Returns nothing if `scenario` has no comment `key`.
+std::optional<SizesByKind> read_expected_sizes(const Scenario& scenario, const std::string& key) {
   const std::string prefix = "# " + key + ": ";
-  std::set<std::string> values;
+  std::optional<SizesByKind> sizes;
   std::istringstream text(scenario.text);
   for (std::string line; std::getline(text, line);) {
     if (line.starts_with(prefix)) {
-      values.insert(line.substr(prefix.size()));
+      sizes = sizes.value_or(SizesByKind{});
+      std::string kind;
+      double size = 0;
+      std::istringstream(line.substr(prefix.size())) >> kind >> size;
+      if (kind != "none") {
+        sizes->emplace(kind, size);
+      }
     }
   }
-  return values;
+  return sizes;
+}
+
+SizesByKind sum_violation_sizes(const Verdict& verdict) {
+  SizesByKind sizes;
+  for (const Violation& violation : verdict.violations) {
+    sizes[violation.kind] += violation.size;
+  }
+  return sizes;
 }
 
 bool has_each_kind(const Verdict& verdict, const std::set<std::string>& kinds) {
@@ -147,26 +164,27 @@ std::string describe_shifted_studies(Scenario scenario, const std::set<std::stri
 }
 
 TEST_P(KnownFailure, ShowsItsExpectedFailure) {
+  constexpr double size_tolerance = 0.02;
   const Scenario scenario = load_wired_scenario();
-  const Verdict verdict = judge_study(scenario);
-  std::set<std::string> expected_kinds = read_comment_values(scenario, "expected_failure");
-  ASSERT_FALSE(expected_kinds.empty()) << format_verdict(verdict);
-  const auto full_kinds = read_comment_values(scenario, "expected_with_full_wiring");
-  ASSERT_FALSE(expected_kinds.contains("none") &&
-               (full_kinds.empty() || full_kinds.contains("none")))
+  const auto basic_sizes = read_expected_sizes(scenario, "expected_failure");
+  ASSERT_TRUE(basic_sizes);
+  const SizesByKind full_sizes =
+      read_expected_sizes(scenario, "expected_with_full_wiring").value_or(*basic_sizes);
+  ASSERT_FALSE(basic_sizes->empty() && full_sizes.empty())
       << "neither wiring expects a failure: move the file to tests/sim/study/scenarios";
-  if (GetParam().second == Wiring::full && !full_kinds.empty()) {
-    expected_kinds = full_kinds;
+  std::set<std::string> expected_kinds;
+  std::vector<testing::Matcher<SizesByKind::value_type>> expected_sizes;
+  for (const auto& [kind, size] : GetParam().second == Wiring::full ? full_sizes : *basic_sizes) {
+    expected_kinds.insert(kind);
+    expected_sizes.emplace_back(
+        testing::Pair(kind, testing::DoubleNear(size, size_tolerance * size)));
   }
-  if (expected_kinds.contains("none")) {
-    EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
-    return;
-  }
+  const Verdict verdict = judge_study(scenario);
+  EXPECT_THAT(sum_violation_sizes(verdict), testing::ElementsAreArray(expected_sizes))
+      << format_verdict(verdict);
   EXPECT_TRUE(has_each_kind(verdict, expected_kinds))
       << "the expected failure no longer occurs, and "
-      << describe_shifted_studies(scenario, expected_kinds) << format_verdict(verdict);
-  EXPECT_EQ(verdict.is_collapsed, expected_kinds.contains(collapse_kind))
-      << format_verdict(verdict);
+      << describe_shifted_studies(scenario, expected_kinds);
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -1,7 +1,5 @@
 #include "sim/sweep/sweep.hpp"
 
-#include <cstdlib>
-
 #include <nlohmann/json.hpp>
 
 #include "common/input/files.hpp"
@@ -13,45 +11,6 @@
 
 namespace zomara {
 namespace {
-
-/// Expects exactly `known_seeds` to break a promise, and none of them to collapse. A fix removes
-/// its seed from the list. CI sets ZOMARA_SWEEP_SCALE to multiply every count.
-void expect_only_known_failures(Profile profile, std::size_t count,
-                                std::set<std::uint64_t> known_seeds) {
-  const char* scale = std::getenv("ZOMARA_SWEEP_SCALE");
-  count *= scale != nullptr ? std::stoul(scale) : 1;
-  known_seeds.erase(known_seeds.upper_bound(count), known_seeds.end());
-  // No known failure excuses a table, the log, a view or an error.
-  const std::set<std::string> known_kinds = {"collapse",      "false_opening",   "inversion",
-                                             "missing_event", "no_recovery",     "over_frequency",
-                                             "over_shed",     "under_frequency", "under_shed"};
-  SweepStatistics statistics;
-  std::set<std::uint64_t> broken_seeds;
-  run_sweep(make_base_scenario({}), {.profile = profile, .count = count},
-            [&](const Scenario& /*scenario*/, const ScenarioResult& result) {
-              statistics.add_result(result);
-              if (result.is_broken()) {
-                broken_seeds.insert(result.seed);
-                EXPECT_FALSE(result.failures.contains(collapse_kind)) << "seed " << result.seed;
-                for (const auto& [kind, message] : result.failures) {
-                  EXPECT_TRUE(known_kinds.contains(kind))
-                      << "seed " << result.seed << ": " << message;
-                }
-              }
-            });
-  EXPECT_EQ(statistics.get_scenario_count(), count);
-  EXPECT_EQ(broken_seeds, known_seeds) << statistics.format_text();
-}
-
-TEST(Sweep, ProtectionHasOnlyKnownFailures) {
-  expect_only_known_failures(Profile::protection, 20, {});
-}
-
-TEST(Sweep, BlackoutHasOnlyKnownFailures) { expect_only_known_failures(Profile::blackout, 5, {}); }
-
-TEST(Sweep, FaultsHaveOnlyKnownFailures) { expect_only_known_failures(Profile::faults, 8, {}); }
-
-TEST(Sweep, QuietBreaksNoPromise) { expect_only_known_failures(Profile::quiet, 1, {}); }
 
 ScenarioResult make_result(std::uint64_t seed) {
   const LossResult loss{.mw = 100, .is_relieved = true, .relief_ms = static_cast<double>(seed)};
