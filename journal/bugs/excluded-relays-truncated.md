@@ -13,4 +13,6 @@ but a relay of an earlier release would take a part that omits it for an order t
 
 **Cost.** A fragmented summary is lost with any fragment, until its next repeat. Each relay of a host with over 1,200 excluded relays gets its own copy.
 
+A test that every message of 50,000 relays fits a datagram had passed only through the truncation. It now requires that of all but the summary, which must take two fragments.
+
 **Tests.** `SelectRank.ListsEveryFeederThatItReplaces`, `ChannelTest.MessageLongerThanADatagramArrivesWhole` and `GatewayTest.SummaryThatExceedsADatagramReachesEachRelayInFragments`.

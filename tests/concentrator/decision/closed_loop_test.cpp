@@ -1,4 +1,5 @@
 #include "concentrator/decision/closed_loop.hpp"
+#include "common/protocol/fragment.hpp"
 
 namespace zomara {
 namespace {
@@ -148,7 +149,7 @@ TEST(ClosedLoop, OpensNothingForAShallowSagWithALargePhaseJump) {
               HoldsPromises());
 }
 
-TEST(ClosedLoop, MessagesOfTheLargestFleetFitADatagram) {
+TEST(ClosedLoop, OnlySummariesOfTheLargestFleetNeedFragments) {
   Scenario scenario = parse_scenario(
       "duration_s = 12\nrelay_count = 50000\nsystem.backup_trip = false\n"
       "event = [{at_s = 0, type = 'crash', relays = 'random:5000'},"
@@ -160,6 +161,8 @@ TEST(ClosedLoop, MessagesOfTheLargestFleetFitADatagram) {
   rig.run_scenario();
   EXPECT_FALSE(rig.get_record().breakers.empty());
   EXPECT_LE(rig.get_largest_message_size(), max_message_size);
+  EXPECT_GT(rig.get_largest_summary_size(), max_message_size);
+  EXPECT_LE(rig.get_largest_summary_size(), 2 * max_message_part_size);
 }
 
 TEST(ClosedLoop, AddsASecondTrip) {

@@ -67,7 +67,10 @@ class FleetRig {
         decision_durations_.back() += std::chrono::steady_clock::now() - start_time;
         for (const wire::Message* previous = nullptr; const OutgoingMessage& item : outbox) {
           if (std::exchange(previous, item.message.get()) != item.message.get()) {
-            largest_message_size_ = std::max(largest_message_size_, item.message->ByteSizeLong());
+            const bool has_summary =
+                item.message->has_incident_summary() || item.message->fact_update().has_summary();
+            std::size_t& size = has_summary ? largest_summary_size_ : largest_message_size_;
+            size = std::max(size, item.message->ByteSizeLong());
           }
         }
         follow_rounds(time, outbox, is_failed);
@@ -94,7 +97,9 @@ class FleetRig {
   /// By sample: the real time that the monitor took, for benchmarks.
   const std::vector<Duration>& get_decision_durations() const { return decision_durations_; }
 
+  /// Of those that have no summary.
   std::size_t get_largest_message_size() const { return largest_message_size_; }
+  std::size_t get_largest_summary_size() const { return largest_summary_size_; }
 
  private:
   static constexpr GridTime time_zero{100s};
@@ -291,6 +296,7 @@ class FleetRig {
   RunRecord record_;
   std::vector<Duration> decision_durations_;
   std::size_t largest_message_size_ = 0;
+  std::size_t largest_summary_size_ = 0;
 };
 
 }  // namespace zomara
