@@ -111,6 +111,12 @@ double ShedBound::compute_headroom_mw(double cut_mw) const {
             evidence_.measure_imbalance_mw(last, count, last_hz, model_.get_inertia(last));
         headroom_mw = std::fmax(headroom_mw, add_surplus(mw) - average_later_mw(last, count));
       });
+  // A cut that has left frequency low may grow by one feeder, and by another only once the windows
+  // have shown that one's effect. In a small island, one feeder exceeds every allowance above.
+  if (cut_mw > 0 && evidence_.get_level_hz(now_) < 0 &&
+      average_later_mw(now_ - evidence_count, 1) == 0) {
+    headroom_mw = std::max(headroom_mw, max_excess_mw);
+  }
   return headroom_mw;
 }
 
