@@ -6,6 +6,7 @@ Each entry records a design decision: the problem, every option with its numbers
 ## The concentrators' decision
 
 - [The concentrators' measured decision](measured-decision.md)
+- [One bound on every round](shed-bound.md)
 - [Finding trips with no unit meters](unmetered-decision.md)
 - [Sizing a loss by event playback](event-playback.md)
 - [Classifying faults and steps](fault-and-step-classification.md)
