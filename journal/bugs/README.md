@@ -4,10 +4,12 @@ Each has a cause, a fix and the attempts that failed.
 
 ## In today's code
 
+- [`$ZOMARA_TOKEN` silently replaced the local account of `--config`](token-variable-replaces-account.md)
 - [`apply` blamed a healthy store member while another was down](apply-with-member-down.md)
 - [`apply` failed on a server's host that gained relays](server-host-gains-relays.md)
 - [`apply` restarted servers during an incident](apply-during-incident.md)
 - [`breaker_stuck` cleared when its relay restarted](stuck-alarm-cleared.md)
+- [`DevicesRealTime.Commissioning` and `MixedProtocols` failed now and then](intermittent-device-tests.md)
 - [`init --renew` moved nodes away from their data](renewal-moves-nodes.md)
 - [`init` accepted reordered substations without feeders](reordered-buses.md)
 - [`replay` omitted units that were online at 0 MW](replay-omitted-idle-units.md)
@@ -15,22 +17,33 @@ Each has a cause, a fix and the attempts that failed.
 - [`store_full` did not clear with 0.5 to 1 GiB in use](space-alarm-never-clears.md)
 - [`store_rolled_back` was missing just after a restore](rollback-alarm-late.md)
 - [`systemctl stop` left nodes running](stop-without-supervisor.md)
+- [`TZ=AST4` started a rotating outage 4 hours early](posix-zone-read-as-utc.md)
+- [`zomara archive` reported a refusal after it had deleted entries](archive-refused-after-deleting.md)
 - [`zomara audit` printed no entry during an archive](listing-during-archive.md)
-- [The first loads of relays that started late were shed as losses](first-loads-taken-for-losses.md)
 - [A backup from a full store was restored, and the store never started](backup-with-space-alarm.md)
 - [A backup waited 10 minutes for a paused member](backup-of-paused-member.md)
+- [A battery that tripped while its offset faded was shed twice](battery-trip-shed-twice.md)
 - [A blackout showed a recovery, connected load and faulty sensors](blackout-figures.md)
 - [A breaker closed after its tag was confirmed](tag-before-closing.md)
+- [A brief outage ended a named shed, with no alarm](named-shed-stops.md)
+- [A browser test expected a feeder to be closed that could have been shed](browser-test-shed-before-blackout.md)
 - [A charging battery's trip is not subtracted from a later loss (open)](charging-battery-trip.md)
 - [A chunked body counted as 2 MiB](chunked-body.md)
 - [A command exited 0 without writing its output](unchecked-output.md)
+- [A command or a program undid a later opening](later-intent-undone.md)
 - [A command reported a bad token, and took effect](rejected-token-hid-outcome.md)
+- [A command with about 70 names was refused as invalid text](many-names-refused.md)
+- [A concentrator that heard no substation counted as failed](idle-concentrator-stops-rounds.md)
+- [A concentrator with a short gap outbid its peers](short-gap-outbids-peers.md)
+- [A confirmation in the console did something other than it showed](confirmation-acts-on-other-state.md)
 - [A coordinator showed "last known closed" against its own log](missed-opening-shown-closed.md)
 - [A counter's steps invented openings](invented-counter-openings.md)
 - [A crash just after `store_full` cleared stopped the store for good](crash-after-space-alarm.md)
 - [A cut-off leader served a wrong shed preview](cut-off-shed-preview.md)
 - [A damaged database spread, or blocked a cold start](damaged-founder.md)
+- [A dead substation with a commanded battery was not found](dead-battery-bus-is-missed.md)
 - [A delayed abort stopped a later shed](delayed-abort.md)
+- [A delayed approval undid a later change, and a refused restore cancelled a delayed shed](delayed-approval-and-shed.md)
 - [A deployment that went from simulation to real devices started armed](renewal-to-devices.md)
 - [A device that answered every request was unreachable](slow-poll-unreachable.md)
 - [A double click acknowledged two alarms](click-on-moved-alarm.md)
@@ -47,9 +60,12 @@ Each has a cause, a fix and the attempts that failed.
 - [A form that was submitted again after "Outcome unknown" acted twice](resubmitted-form.md)
 - [A founder that failed after `start-without` replaced later writes](failed-founder-outranks.md)
 - [A full audit trail refused `archive` and `abort`](full-audit-refusals.md)
+- [A gateway's takeover waited for threads of low priority, and for the disk](slow-gateway-takeover.md)
+- [A GOOSE point was subscribed on a network that the gateway is not on](goose-point-on-other-network.md)
 - [A host of 0.1.0 could join an upgraded fleet](old-host-in-new-fleet.md)
 - [A host that started with a wrong UTC never joined the fleet](wrong-utc-at-start.md)
 - [A host's new DNS name was missing from its certificates](certificate-name.md)
+- [A host's restart lost the counts that a failed disk had not saved](unsaved-counts-in-restart.md)
 - [A large load drop after a correct shed causes an over-frequency](load-drop-after-shed.md)
 - [A late answer changed the next entry](late-answer-resets-form.md)
 - [A leader that could not serve the relays kept leading](unserved-relays.md)
@@ -57,6 +73,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A leader's damaged snapshot kept a member out for ever](snapshot-crashes-learner.md)
 - [A load step at a trip stored a wrong inertia](load-step-in-a-trip.md)
 - [A local opening just after a trip was taken for its effect](local-opening-after-trip.md)
+- [A log of over 20,000 entries could not be archived](long-log-stuck.md)
 - [A long restore did not survive a restarted leader](long-restore-failover.md)
 - [A loss during a supply interruption was over-shed](loss-in-supply-interruption.md)
 - [A loss in a forced oscillation was sized wrongly](loss-in-forced-oscillation.md)
@@ -64,12 +81,16 @@ Each has a cause, a fix and the attempts that failed.
 - [A manual shed chose feeders whose protection was ending](ending-protection.md)
 - [A manual shed claimed a crew's opening](stuck-breaker-claimed.md)
 - [A member's own check missed some flipped bits](undetected-bit-flip.md)
+- [A meter's error, or its return in a ramp, passed for a loss](meter-error-passes-for-loss.md)
 - [A new restore was answered with another tab's old outcome](request-id-of-another-tab.md)
+- [A person approved her own proposal with an access token that had no name](own-approval-with-nameless-token.md)
+- [A person removed a namesake's tag without its id](namesake-removes-tag.md)
 - [A PMU's data was decoded with its old configuration](pmu-configuration-change.md)
 - [A protection read `active` although its relay lacked it](block-state.md)
 - [A reclosed feeder was armed, and ignored rounds](reclosed-feeder-ignored-rounds.md)
 - [A reclosing between two scans of a device's inputs was not logged](scanned-inputs.md)
 - [A refusal named feeders that were not requested](refusal-feeders.md)
+- [A refused `start-without` took effect](refused-start-without.md)
 - [A refused restore discarded the rest of a manual shed](countermanded-restore-discards-shed.md)
 - [A refused restore ended a manual shed](refused-restore-ended-shed.md)
 - [A refused restore ended an accepted one](repeated-restore-ended-first.md)
@@ -84,8 +105,10 @@ Each has a cause, a fix and the attempts that failed.
 - [A restarted coordinator accepted a scan with default values](default-telemetry-after-restart.md)
 - [A restarted coordinator cleared `store_degraded`](server-alarm-restart.md)
 - [A restarting SCADA's default values disabled the shed](default-telemetry.md)
+- [A restore awaited a feeder that a field check had found closed](restore-awaits-closed-feeder.md)
 - [A restore can miss a breaker that is operable only briefly](briefly-operable-breaker.md)
 - [A restore continued through a unit trip](restore-through-unit-trip.md)
+- [A restore in a small island caused its own incident](restore-outruns-units.md)
 - [A restore onto a full disk was dropped, and applied later](restore-on-full-disk.md)
 - [A restore that was later refused superseded an abort](abort-behind-pending-restore.md)
 - [A restore was answered with the next one's outcome](replaced-restore-answer.md)
@@ -94,8 +117,13 @@ Each has a cause, a fix and the attempts that failed.
 - [A resumed relay reported the load from before its pause](load-from-before-a-pause.md)
 - [A retired feeder kept an estimated load](retired-feeder-load.md)
 - [A retired feeder opened and could not be restored](retired-feeder-opens.md)
+- [A retired feeder's outage never ended](retired-feeder-outage.md)
+- [A retry without `issued_s` undid a later command](undated-commands.md)
 - [A rollback raised no alarm](silent-rollback.md)
+- [A rotating outage voided the field check that it needed](opening-voids-field-check.md)
+- [A round listed only 500 excluded relays, and the others opened beside their replacements](excluded-relays-truncated.md)
 - [A running member served a damaged value](damaged-value-served.md)
+- [A scenario with 33 to 64 concentrators crashed its relays](over-32-concentrators.md)
 - [A second `zomara up` deleted a running host's runtime directory](second-supervisor.md)
 - [A second fall ended the 30 s after openings that a field check found](second-fall-skips-hold.md)
 - [A second restore extended the first one's timeout](joined-restore-timeout.md)
@@ -108,7 +136,11 @@ Each has a cause, a fix and the attempts that failed.
 - [A shed or restore expired behind other commands on a slow store](command-backlog.md)
 - [A shed that joined a waiting one timed out at once](added-shed-timeout.md)
 - [A short outage ended a manual shed](outage-ended-shed.md)
+- [A simulation's backup armed real breakers](simulated-backup.md)
+- [A slot cut 30% more than its amount](slot-excess.md)
 - [A slow store made healthy breakers count as failed](slow-store-expired-steps.md)
+- [A split omitted an unmetered source in the smaller island](split-omits-unmetered-source.md)
+- [A split within 2.5 s of a battery's response shed its relief again](split-forgets-battery-relief.md)
 - [A stalled log stopped nodes and the supervisor](stalled-log.md)
 - [A step of UTC](utc-step.md)
 - [A store member with a blocked disk counted as healthy](blocked-store-disk.md)
@@ -116,13 +148,21 @@ Each has a cause, a fix and the attempts that failed.
 - [A stream of commands stopped manual shed and restore](commands-starved-switching.md)
 - [A sweep ran a 60 Hz grid at 50 Hz](sweep-at-wrong-frequency.md)
 - [A swinging area is excluded as wrong sensors (open)](swinging-area-excluded.md)
+- [A time stamp disarmed a whole GOOSE device](goose-change-without-state-number.md)
+- [A trim deleted records that its archive did not hold](archive-of-an-earlier-client.md)
 - [A trip at a gateway failover](trip-at-gateway-failover.md)
+- [A trip just after a gateway failover lost its cause](trip-before-first-poll.md)
 - [A trip just after a long power loss was shed late, short or twice](trip-before-the-first-model.md)
 - [A trip just after a start under-shed](trip-before-the-first-table.md)
+- [A trip released errors of the balance](trip-releases-unanswered-step.md)
+- [A trip soon after a resynchronization was shed in one former island](trip-after-resynchronization.md)
 - [A trip was missed when its output fell before its status](output-before-status.md)
 - [A trip's report gave the time of the restart as its onset](undated-onset.md)
 - [A unit's second trip replaced its first in the incident](second-trip-of-a-unit.md)
+- [A wrong estimate was shed without limit](estimate-shed-without-limit.md)
 - [Adding a unit or a substation stopped rounds](added-unit.md)
+- [After a restart of the servers, a master got old events again](iec104-replay-after-restart.md)
+- [After an archive and a restart, a rotating outage began with the customers who were off last](archive-resets-turns.md)
 - [After an archive, a report blamed the relays of feeders that were open already](archive-blames-open-feeders.md)
 - [Alarms of the first 15 s left no record](start-up-alarms.md)
 - [Alarms were wrong during and after a store outage](alarms-in-store-outage.md)
@@ -136,6 +176,7 @@ Each has a cause, a fix and the attempts that failed.
 - [An incident omitted untimed openings](untimed-incident-openings.md)
 - [An omitted founder that still led replaced later writes](omitted-leader.md)
 - [An omitted member or a used restore replaced later writes](stale-history-wins.md)
+- [An online upgrade on limited links left the whole fleet on fixed stages](fragments-to-earlier-bus-nodes.md)
 - [An open console kept the coordinators of its sign-in](console-changed-coordinators.md)
 - [An oversized write hung every coordinator](oversized-write.md)
 - [An unrelated setting superseded a delayed line mark](superseded-line-mark.md)
@@ -143,12 +184,16 @@ Each has a cause, a fix and the attempts that failed.
 - [Another account's request id suppressed a tag](request-id-of-another-account.md)
 - [Archives and backups destroyed data](overlapping-archives.md)
 - [Arguments and addresses were misread](misread-arguments.md)
+- [Arming about 480 units stopped every table](armed-units-overflow-table.md)
+- [Breakers with unusable inputs were tripped, and also replaced](unreadable-breaker-tripped.md)
 - [Changing the case of a name closed a tagged breaker](renamed-feeder-closes.md)
 - [COMTRADE showed missing samples as 10 Hz above nominal](comtrade-missing-samples.md)
 - [Connections without a token displaced consoles](anonymous-connections.md)
 - [Corrected nameplates were scaled by the old factor](corrected-nameplates.md)
+- [Coverage said `covered` while every relay was on its fixed stage](covered-with-expired-table.md)
 - [Damage that checksums could not see replaced intact disks](damaged-page-structure.md)
 - [Delayed and repeated commands undid later ones](delayed-commands.md)
+- [Details of an opening were logged under an older count](provisional-count-details.md)
 - [Device counter faults](device-counter-faults.md)
 - [Exploring the coordinators' switching](switching-explorer.md)
 - [Exports delayed views](exports-delayed-views.md)
@@ -159,21 +204,29 @@ Each has a cause, a fix and the attempts that failed.
 - [Fixed stages opened together after a gap in every relay's samples](stages-resume-together.md)
 - [Followers showed an acknowledged alarm as unacknowledged during a restore](acknowledgement-during-restore.md)
 - [Gateway lost counts](gateway-lost-counts.md)
+- [IEC 104 lost a line's state that it had confirmed](iec104-line-state-lost.md)
 - [Imports lost load or were refused](matpower-load-mismatch.md)
 - [Invalid device inputs](invalid-device-inputs.md)
 - [Large generation that returns after a fault (open)](large-generation-returns.md)
+- [Late contacts raised `breaker_stuck` at a closing](late-contacts-fail-a-closing.md)
+- [Lines that reclose after 0.1 s are treated as a split (open)](split-declared-at-reclosing.md)
 - [Lists and messages ignored field checks](field-check-statements.md)
 - [Load before trip](load-before-trip.md)
 - [Load switching in a forced oscillation opened feeders](switching-in-oscillation.md)
 - [Losses with an unreported line outage](unreported-line-outage.md)
+- [Lost operations were logged again too late](slow-recovery-of-lost-records.md)
 - [Manual shed exceeded its request](late-manual-openings.md)
 - [Modbus coil writes](modbus-coil-writes.md)
 - [Moving a substation to another host lost openings](moved-relay-lost-opening.md)
 - [Moving two concentrators at once cut relays off](moved-concentrators.md)
 - [Old telemetry overrode the measured size](old-telemetry-size.md)
+- [Older data replaced confirmed writes in four recoveries](histories-by-evidence.md)
+- [On a slow link, a substation's frames grew until its relays were unheard](slow-link-frames-diverge.md)
 - [On fixed stages, voltage collapsed before frequency reached a stage](voltage-collapse-before-stages.md)
 - [One full disk kept a healthy member out](failed-learner-keeps-slot.md)
 - [One large feeder blocked every later rank](oversized-feeder.md)
+- [One meter that failed at a split made the concentrators trip the last machine](failed-meter-hides-unit-trip.md)
+- [One meter's false trip at a split blacked out the island with the surplus](false-trip-at-split.md)
 - [One PMU moved the fleet's frequency](wrong-pmu.md)
 - [One wrong load channel collapsed the grid](implausible-load.md)
 - [Opening attribution](opening-attribution.md)
@@ -192,6 +245,7 @@ Each has a cause, a fix and the attempts that failed.
 - [Replaced relays opened on a round that one concentrator still repeated](stale-reservation.md)
 - [Replay missed a fall to 48.2 Hz](replay-misread-records.md)
 - [Replayed clock requests moved a host's sample clock](replayed-clock-requests.md)
+- [Replies to telemetry starved an IEC 104 master's events](iec104-replies-starve-events.md)
 - [Restore closed a breaker that a crew had reopened unseen](unobserved-breaker.md)
 - [Restore closed a breaker that was reopened between two timely polls](cycle-between-polls.md)
 - [Restore closed a feeder on a guessed cause](presumed-cause.md)
@@ -203,6 +257,7 @@ Each has a cause, a fix and the attempts that failed.
 - [SCADA values that were older than their post over-shed a trip](undated-telemetry.md)
 - [Second shadow interval](second-shadow-interval.md)
 - [Servers that stopped between rounds left the shed short](servers-stop-between-rounds.md)
+- [Seven alarms never reached an IEC 104 master](iec104-alarms-without-points.md)
 - [Shadow mode fired a critical alert](shadow-alert.md)
 - [Slow modbus trips](slow-modbus-trips.md)
 - [Stuck breakers used up the time of late rounds](stuck-breakers-delay-late-rounds.md)
@@ -220,21 +275,35 @@ Each has a cause, a fix and the attempts that failed.
 - [The console shed twice if an unknown outcome resolved during the confirmation of its repeat](console-repeat-during-dialog.md)
 - [The console showed figures without their qualification](console-unmarked-figures.md)
 - [The documented trip test was refused](commissioning-trip-test.md)
+- [The feeders of a cancelled rotating outage joined an alarm under an old date](cancelled-outage-alarm-date.md)
+- [The first loads of relays that started late were shed as losses](first-loads-taken-for-losses.md)
 - [The fleet counted cut-off feeders at an old load](silent-loads.md)
 - [The id of a lost tag removed another crew's tag](tag-id-after-rollback.md)
 - [The log was reported complete while every relay was cut off](log-complete-without-relays.md)
 - [The oracle's plant started later than the run's](oracle-started-late.md)
 - [The package could mask a user's own etcd](package-masks-used-etcd.md)
+- [The PSS/E import misread five kinds of generator, and refused an apostrophe](psse-generators-misread.md)
 - [The report blamed a healthy relay](next-rank-blame.md)
 - [The report judged a correct shed as broken](report-net-deficit.md)
 - [The retirement steps stranded a shed feeder](unsheddable-exclusion.md)
+- [The return of one substation's voltage erased a loss in progress](voltage-return-erases-loss.md)
 - [The settling of frequency after a shed voided a field check](interlock-after-field-check.md)
 - [The sweep excused failures that the oracle did not share](excused-failures.md)
 - [The systemd unit could not start a host with a non-ASCII name](host-name-in-unit.md)
+- [The upgrade filled the log of closings](upgrade-fills-closings.md)
+- [The upgrade of a server host put its relays on fixed stages](upgrade-of-server-host-with-relays.md)
+- [The verdict, the oracle and the expected failures could each hide a bug](lenient-judges.md)
 - [The voltage rises to 1.6 pu after a large shed (open)](overvoltage-after-large-loss.md)
+- [The voltage rule blacked out the grid after a plain trip](voltage-rule-blacks-out-grid.md)
+- [The webhook ignored `no_proxy`, and repeated an event that had status 200](webhook-proxy-and-status.md)
+- [ThreadSanitizer reported a race inside gRPC's libupb](tsan-report-in-upb.md)
 - [Three kills of etcd discarded an intact disk](killed-founder.md)
 - [Two feeders could share a Modbus address](shared-modbus-address.md)
 - [Two messages around an archive were wrong](messages-after-archive.md)
+- [Two stale readings of one meter shed a trip a second time](stale-meter-starts-unit.md)
+- [Valid JWTs were refused after a key rotation, or an error at the key set's URL](valid-tokens-refused.md)
+- [With `/dev/shm` full, a healthy host's nodes died at the trip](full-runtime-directory.md)
+- [With real devices, closings and openings had no time](device-movement-times.md)
 
 ## Superseded
 
