@@ -148,6 +148,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A stream of commands stopped manual shed and restore](commands-starved-switching.md)
 - [A sweep ran a 60 Hz grid at 50 Hz](sweep-at-wrong-frequency.md)
 - [A swinging area is excluded as wrong sensors (open)](swinging-area-excluded.md)
+- [A test of the abort's time of issue failed on a busy machine](abort-test-counted-real-time.md)
 - [A time stamp disarmed a whole GOOSE device](goose-change-without-state-number.md)
 - [A trim deleted records that its archive did not hold](archive-of-an-earlier-client.md)
 - [A trip at a gateway failover](trip-at-gateway-failover.md)

@@ -368,9 +368,15 @@ TEST_F(OperatorCommands, CommandHasTheTimeOfItsStartAfterAFailover) {
 
 TEST_F(OperatorCommands, AbortIsNotDatedEarlyByASlowResponse) {
   run_zomara("shed 50");
+  // The command counts the real time of its first request, which must therefore simulate nothing.
+  cluster.advance_time(500ms);
+  const HttpResponse first_response{200, cluster.read_json("/status").dump()};
   int request_count = 0;
   intercept_request = [&](const HttpRequest&) -> std::optional<HttpResponse> {
-    if (++request_count == 2) {  // The first finds the leader, and the second reads the time.
+    if (++request_count == 1) {
+      return first_response;
+    }
+    if (request_count == 2) {  // The first finds the leader, and the second reads the time.
       std::this_thread::sleep_for(2s);  // The cluster's clock does not advance meanwhile.
     }
     return std::nullopt;
