@@ -161,7 +161,8 @@ TEST(ClosedLoop, OnlySummariesOfTheLargestFleetNeedFragments) {
   rig.run_scenario();
   EXPECT_FALSE(rig.get_record().breakers.empty());
   EXPECT_LE(rig.get_largest_message_size(), max_message_size);
-  EXPECT_GT(rig.get_largest_summary_size(), max_message_size);
+  // It lists about 1,850 failed relays within the cut, at one byte each.
+  EXPECT_GT(rig.get_largest_summary_size(), 1900);
   EXPECT_LE(rig.get_largest_summary_size(), 2 * max_message_part_size);
 }
 
