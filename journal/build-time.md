@@ -47,3 +47,27 @@ two libraries select that one explicitly.
 
 The store's 23 real-time tests wait on mostly idle processes, at addresses of their own. Four at a time
 they take 28 s, against a sum of 104 s, and CI runs them in three builds. Tests of relay fleets still run alone.
+
+## CI at 62 minutes
+
+CI took 62 minutes on 32 cores, and the aim was 35. Over 27 of them were real-time and browser tests, nearly all one at a time.
+
+`scripts/run-real-time-tests` gives each such test its own cores and network namespace: 8 cores in the release build, and 4 under a sanitizer.
+The two sanitizers' runs had overlapped on the same cores. CTest's resource groups were not used, because CMake 3.25 has no launcher that could apply them.
+
+Lint and the release build run at the lowest priority beside the sanitized tests, and the slowest studies start first. Running ThreadSanitizer's unit tests in that
+phase too made one fail ([note](bugs/abort-test-counted-real-time.md)), so they follow it.
+
+**The aim is missed, and processor time is what remains.** A typical study takes 35 core-seconds under AddressSanitizer, against 4 in the release build, and there are about 500.
+clang-tidy reads 979 files. Sweeps of every profile in both wirings add about 5 minutes.
+
+A profile of the sanitized studies showed 40% in the kernel, in TLB flushes and page-table locks. The allocator returned memory that the 32 training threads then faulted in again.
+System time of `largest-unit-trip`, beside 32 other studies:
+
+| Setting | Seconds |
+|---|---|
+| Default | 19, 20, 85 |
+| 4 cores, so 4 threads | 5, 5 |
+| `allocator_release_to_os_interval_ms=-1`, which is chosen | 5, 6, 7 |
+
+Not tried: `-O2` for all sanitized code.
