@@ -52,7 +52,9 @@ they take 28 s, against a sum of 104 s, and CI runs them in three builds. Tests 
 
 CI took 62 minutes on 32 cores, and the aim was 35. Over 27 of them were real-time and browser tests, nearly all one at a time.
 
-`scripts/run-real-time-tests` gives each such test its own cores and network namespace: 8 cores in the release build, and 4 under a sanitizer.
+`scripts/run-real-time-tests` gives each such test its own cores and network namespace: 8 cores in the release build, and 16 under a sanitizer, or 4 for the store's tests.
+With 4 for all, two small fleets under ThreadSanitizer did not start in 180 s, while the host also took up to 42% of the virtual machine's time.
+At 40 to 60% of such steal time, 6 of 17 browser test files failed. They passed with the same groups at under 10%, and in a burst of 30 to 50% for 15 s.
 The two sanitizers' runs had overlapped on the same cores. CTest's resource groups were not used, because CMake 3.25 has no launcher that could apply them.
 
 Lint and the release build run at the lowest priority beside the sanitized tests, and the slowest studies start first. Running ThreadSanitizer's unit tests in that
