@@ -10,3 +10,6 @@
   the run on real processes 51.03 Hz.
 - **Cost:** A real trip at the end of an export needs the balance or the frequency to confirm it.
 - **Test:** `false-trip-at-split-in-surplus-island` with full wiring.
+
+**A regression of this fix.** The phase test also held back the second and third of three trips 31 ms apart, by 40 and 80 ms, and `three-trips-under-voltage-block` passed 51 Hz.
+It now applies only outside the phase jump of a confirmed trip.

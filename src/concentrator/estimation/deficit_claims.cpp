@@ -94,10 +94,12 @@ DeficitEstimator::ClaimResult DeficitEstimator::test_claimed_flow(
       recorder_.get_context(), get_trace(), *residuals, before.index,
       newest.index)[static_cast<Eigen::Index>(residuals->zones[to_index(bus)])];
   // A line that has opened at the bus spoils its flows. The end of an export advances its phase,
-  // which no loss of supply does.
+  // which no loss of supply does, unless another trip's jump retards the other buses meanwhile.
   const auto bus_index = static_cast<Eigen::Index>(to_index(bus));
   const double advance_rad = newest.angles_rad[bus_index] - before.angles_rad[bus_index];
-  if (advance_rad * fall_mva.real() <= 0 &&
+  const bool overlaps_trip =
+      !trips_.empty() && trips_.back().index + schedule_.jump_count > before.index;
+  if ((overlaps_trip || advance_rad * fall_mva.real() <= 0) &&
       std::abs(drawn_mva) < (1 - min_confirmed_share) * fall_mw &&
       std::abs(drawn_mva.real() + fall_mva.real()) > min_flow_sigmas * error_mw) {
     return ClaimResult::confirmed;
