@@ -110,3 +110,10 @@ one at 4.1 s at 2,900 MW, so the estimate itself is wrong. The cause was not tra
 
 This ran only at 400 substations, with 20 hosts on each machine, before any of these changes. Two trips shed 101% in 318 and 401 ms, and broke the order while machines lost up to 77% of their time.
 The 800 bus nodes used 23 cores, against 8.5 for the 3,983 relays, which led to the work in [substation-host.md](substation-host.md).
+
+## Questions for the second series
+
+- How much of the wait before the round is Zomara's rule for releasing a frame, and how much is the machines? That needs each reading's arrival time, and two builds alternated on one set of machines.
+- With hosts of 50 substations, which need not batch, what are the slowest of 30 trips?
+- What does virtual time give at this size, where links have their rate and nothing stalls? 100 studies of 3.6 GB take ten core-hours.
+- Where does each promise first break at 5,000 substations, at 64 kbit/s, and with a second loss?
