@@ -9,13 +9,12 @@ import {
   selectPage,
   signIn,
 } from "./browser";
-import { readStatus, startStandIn, writeBatteryIsland } from "./stand_in";
+import { readStatus, startStandIn, waitForLeader, writeBatteryIsland } from "./stand_in";
 
 test("arms a battery, which covers a trip across a failover", { timeout: 120_000 }, async () => {
   const page = await openPage();
   const standIn = await startStandIn(writeBatteryIsland);
-  await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
-  const leader = readStatus(standIn).leader!;
+  const leader = await waitForLeader(standIn);
   await signIn(page, standIn.urls[leader]!, standIn.token);
   await selectPage(page, "Units");
   const panel = getPanel(page, "Batteries and units that take commands");

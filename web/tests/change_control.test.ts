@@ -10,7 +10,7 @@ import {
   selectPage,
   signIn,
 } from "./browser";
-import { readStatus, startStandIn, writeAccounts } from "./stand_in";
+import { startStandIn, waitForLeader, writeAccounts } from "./stand_in";
 
 test(
   "applies an engineer's change once it is approved, after a failover",
@@ -22,8 +22,7 @@ test(
     );
     const readToken = (name: string) =>
       readFileSync(standIn.getAccountPath(name), "utf8").match(/token = ["'](.*)["']/)![1]!;
-    await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
-    const leader = readStatus(standIn).leader!;
+    const leader = await waitForLeader(standIn);
     const url = standIn.urls[(leader + 1) % standIn.urls.length]!;
     const [{ feeder, continuity_price }] = standIn.runCommand("table").items;
 

@@ -15,7 +15,7 @@ import {
   selectPage,
   signIn,
 } from "./browser";
-import { readStatus, type StandIn, startStandIn } from "./stand_in";
+import { readStatus, type StandIn, startStandIn, waitForLeader } from "./stand_in";
 
 /** Compares the console with the command line, and returns the number of open breakers. */
 async function checkOpenCount(page: Page, standIn: StandIn) {
@@ -297,8 +297,7 @@ test(
   async () => {
     const page = await openPage();
     const standIn = await startStandIn();
-    await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
-    const leader = readStatus(standIn).leader!;
+    const leader = await waitForLeader(standIn);
     await signIn(page, standIn.urls[leader]!, standIn.token);
     standIn.runCommand("shadow", "F013");
     await checkTrip(page, standIn);

@@ -15,7 +15,7 @@ import {
 } from "./browser";
 import { openMockedConsole } from "./mock_cluster";
 import { makeArray, makeFleet } from "./mock_grid";
-import { readStatus, type StandIn, startStandIn, writeTwoAreas } from "./stand_in";
+import { readStatus, type StandIn, startStandIn, waitForLeader, writeTwoAreas } from "./stand_in";
 
 /** The hold time of a restore, and the time for frequency to settle before it. */
 const HOLD_TIMEOUT = { timeout: 75_000 };
@@ -84,7 +84,7 @@ async function rejoinIslands(page: Page, standIn: StandIn) {
 async function openDeadFeeders(page: Page, standIn: StandIn) {
   standIn.runCommand("blackout");
   standIn.runCommand("open-line", "Tie");
-  standIn.signalCoordinator(readStatus(standIn).leader!, "SIGKILL");
+  standIn.signalCoordinator(await waitForLeader(standIn), "SIGKILL");
   await expectText(getGroup(page, "Load shed"), "1,600 customers without supply");
   await expectText(getPanel(page, "Islands"), /North\s+Dead/);
   await expect.poll(() => readStatus(standIn).is_synchronized).toBe(true);
@@ -117,7 +117,7 @@ test(
   async () => {
     const page = await openPage();
     const standIn = await startStandIn(writeTwoAreas);
-    await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
+    await waitForLeader(standIn);
     await signIn(page, standIn.urls[0]!, standIn.token);
     await splitGrid(page, standIn);
     await restoreIslands(page, standIn);

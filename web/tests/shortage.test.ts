@@ -14,7 +14,13 @@ import {
   selectPage,
   signIn,
 } from "./browser";
-import { readStatus, type StandIn, startStandIn, writeWebhookDeployment } from "./stand_in";
+import {
+  readStatus,
+  type StandIn,
+  startStandIn,
+  waitForLeader,
+  writeWebhookDeployment,
+} from "./stand_in";
 import { type Delivery, startWebhookReceiver } from "./webhook_receiver";
 
 /** UTC+05:45 all year. */
@@ -81,7 +87,7 @@ async function checkRotation(page: Page, standIn: StandIn, groups: string[][]) {
   await expect
     .poll(() => JSON.stringify(standIn.runCommand("alarm-history")))
     .toContain("rotating_outage_halted");
-  standIn.signalCoordinator(readStatus(standIn).leader!, "SIGKILL");
+  standIn.signalCoordinator(await waitForLeader(standIn), "SIGKILL");
   await confirmCommand(page, "Resume");
   await expectNotice(page, "Accepted: Rotating outage: resume");
   await expect

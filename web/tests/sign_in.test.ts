@@ -15,7 +15,13 @@ import {
   signIn,
 } from "./browser";
 import { startIdentityProvider } from "./identity_provider";
-import { program, readStatus, type StandIn, startStandIn, writeOidcDeployment } from "./stand_in";
+import {
+  program,
+  type StandIn,
+  startStandIn,
+  waitForLeader,
+  writeOidcDeployment,
+} from "./stand_in";
 
 const CLI_PORT = 17399;
 
@@ -75,8 +81,7 @@ test("signs in with OpenID Connect through a failover and a provider's outage", 
     (url) => new URL(url).href,
   );
   provider.restart(redirectUris);
-  await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
-  const leader = readStatus(standIn).leader!;
+  const leader = await waitForLeader(standIn);
   const otherUrl = standIn.urls[(leader + 1) % standIn.urls.length]!;
   const [{ feeder }] = standIn.runCommand("table").items;
   const alert = page.getByRole("alert");

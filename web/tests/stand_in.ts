@@ -159,3 +159,20 @@ export async function startStandIn(writeFiles?: (stateDirectory: string) => void
 export type StandIn = Awaited<ReturnType<typeof startStandIn>>;
 
 export const readStatus = (standIn: StandIn): Status => standIn.runCommand("status");
+
+/**
+ * Returns the leader's index once every coordinator has a table and names that leader. Each
+ * coordinator polls the store by itself, and two commands can reach different coordinators.
+ */
+export async function waitForLeader({ urls, token }: StandIn) {
+  let leaders: Status["leader"][] = [];
+  const readLeader = async (url: string) => {
+    const headers = { Authorization: `Bearer ${token}` };
+    const status = (await (await fetch(`${url}/api/v1/status`, { headers })).json()) as Status;
+    return status.table ? status.leader : null;
+  };
+  await expect
+    .poll(async () => (leaders = await Promise.all(urls.map(readLeader))))
+    .toSatisfy(() => leaders.every((leader) => leader !== null && leader === leaders[0]));
+  return leaders[0]!;
+}

@@ -1,13 +1,12 @@
 import { expect, test } from "vitest";
 import { sleep } from "../src/time";
 import { clickButton, expectText, getGroup, openPage, selectPage, signIn } from "./browser";
-import { readStatus, startStandIn, writeSmallIsland } from "./stand_in";
+import { readStatus, startStandIn, waitForLeader, writeSmallIsland } from "./stand_in";
 
 test("answers a slow what-if, and one whose coordinator stops", async () => {
   const page = await openPage();
   const standIn = await startStandIn(writeSmallIsland);
-  await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
-  const leader = readStatus(standIn).leader!;
+  const leader = await waitForLeader(standIn);
   await signIn(page, standIn.urls[leader]!, standIn.token);
   await selectPage(page, "What if");
   const simulateTrip = async (unit: string) => {

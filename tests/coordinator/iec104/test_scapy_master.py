@@ -102,8 +102,12 @@ class Cluster(contextlib.ExitStack):
                 assert time.monotonic() < deadline, f"coordinator {index} accepts no connection"
                 time.sleep(0.2)
 
-    def find_leader(self):
-        return json.loads(self.run_command("status", "--json"))["leader"]
+    def wait_for_leader(self, timeout_s=20):
+        deadline = time.monotonic() + timeout_s
+        while (leader := json.loads(self.run_command("status", "--json"))["leader"]) is None:
+            assert time.monotonic() < deadline, f"no leader for {timeout_s} s"
+            time.sleep(0.2)
+        return leader
 
 
 def check_interrogation(cluster, master):
@@ -196,11 +200,11 @@ def main():
         check_interrogation(cluster, master)
         master.socket.close()
         check_certificates(cluster)
-        follower = cluster.wait_for_master((cluster.find_leader() + 1) % 3)
+        follower = cluster.wait_for_master((cluster.wait_for_leader() + 1) % 3)
         check_telemetry(cluster, follower)
         check_commands(cluster, follower)
         follower.socket.close()
-        check_failover(cluster, cluster.find_leader())
+        check_failover(cluster, cluster.wait_for_leader())
     shutil.rmtree(directory)
 
 
