@@ -142,13 +142,15 @@ PowerEstimate DeficitEstimator::measure_claimed_loss(const TripClaim& claim,
 }
 
 /// If the meter has missed samples, its unit has tripped at the first step since its last reading.
+/// The unit's own ramp makes steps too, but those have no jump of phase or are a surplus.
 SampleIndex DeficitEstimator::find_trip_index(std::uint32_t unit) const {
   const BalanceHistory& history = recorder_.get_history();
   const auto online = std::find_if(
       history.rbegin(), history.rend(),
       [unit](const BalanceSample& sample) { return sample.units[unit].meter.is_online == true; });
   const auto step = std::ranges::find_if(steps_, [&](const PowerStep& item) {
-    return online != history.rend() && item.first_index > online->index && !item.is_final;
+    return online != history.rend() && item.first_index > online->index && !item.is_final &&
+           !item.is_gradual && (item.follows_fault || item.size.mean_mw > -item.size.sigma_mw);
   });
   return step == steps_.end() ? history.back().index
                               : std::min(step->first_index, history.back().index);
@@ -172,7 +174,10 @@ const PowerStep* DeficitEstimator::find_false_jump(std::size_t unit) const {
       continue;
     }
     const double jump_mw = measure_meter_offset_mw(history, unit, *before, step->last_index + 1);
+    // A model that lags a ramp had left its meter before the step.
+    const double lag_mw = before->units[unit].meter.mw - before->units[unit].get_model_mw();
     if (std::abs(jump_mw) > estimate_model_error_mw(newest, *grid_, unit) &&
+        std::abs(jump_mw - lag_mw) > (1 - max_jump_misfit_share) * std::abs(jump_mw) &&
         std::abs(step->size.mean_mw - jump_mw) < max_jump_misfit_share * std::abs(jump_mw)) {
       return &*step;
     }
@@ -227,6 +232,12 @@ void DeficitEstimator::check_claims() {
     const ClaimResult result = test_claim(claim);
     if (result == ClaimResult::confirmed) {
       add_trip(states_, claim.unit, claim.index, claim.index - 2, false);
+      // The step corrects an output that no meter has read.
+      const auto step = std::ranges::find(steps_, claim.index, &PowerStep::first_index);
+      if (step != steps_.end() && units.get_output_sigma_mw(claim.unit) > 0) {
+        step->has_trip = true;
+        fit_steps();
+      }
     } else if (result == ClaimResult::refuted) {
       recorder_.reject_meter(claim.unit, claim.index - 1);
       fit_steps();

@@ -41,10 +41,11 @@ PowerEstimate DeficitEstimator::predict_output(const UnitStates& states, std::ui
     return {modelled.mean_mw + lag_mw * std::max(0.0, 1 - std::pow(error_mw / lag_mw, 2)),
             modelled.sigma_mw};
   }
-  if (unit >= states.get_states().size() || !states.get_states()[unit].is_online) {
+  if (unit >= states.get_states().size()) {
     return modelled;
   }
-  const double scanned_mw = states.get_states()[unit].output_mw;
+  const double scanned_mw =
+      states.get_states()[unit].is_online ? states.get_states()[unit].output_mw : modelled.mean_mw;
   const std::optional<PowerEstimate> output =
       states.predict_output(unit, to_sample_time(sample.index));
   if (!output) {
@@ -154,6 +155,7 @@ void DeficitEstimator::apply_unit_status(const UnitStates& previous_states) {
       if (states_.get_states()[unit].is_online && !previous_states.get_states()[unit].is_online &&
           !step.is_final && step.last_index >= earliest_scan_index &&
           step.last_index < get_newest_index() && step.candidates.size() < max_candidate_count &&
+          std::ranges::count(step.candidates, unit) == 0 &&
           std::ranges::count(step.zone, to_index(grid_->units[unit].bus)) > 0) {
         step.candidates.push_back(unit);
         infer_trips(step);

@@ -19,6 +19,9 @@ constexpr double max_swing_ratio = 1.2;
 /// A model lags a start from no load to full load in 2 s by less than this share of its rating.
 constexpr double max_lag_share = 0.25;
 
+/// By this many samples after a start, telemetry has shown the model the unit's ramp.
+constexpr int max_start_count = count_samples(6s);
+
 /// The model's inertial power is wrong by about this share.
 constexpr float inertial_error_share = 0.2F;
 
@@ -167,10 +170,17 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
   // counts, because the model lags a ramp. That of a bus with no reading can miss a whole swing.
   const UnitValues& start = history.end()[-lookback_count - 1].units[unit];
   const double max_lag_mw = max_lag_share * grid.units[unit].rating_mva;
-  const double start_mw =
+  double lag_mw =
       std::isnan(start.meter.mw)
           ? 0
           : std::clamp<double>(start.meter.mw - start.get_model_mw(), -max_lag_mw, max_lag_mw);
+  // With no reading, the model of a starting unit has followed none of its ramp.
+  if (newest.index - units_[unit].start_index < max_start_count &&
+      std::any_of(history.end() - std::min<std::ptrdiff_t>(2 * lookback_count, std::ssize(history)),
+                  history.end(),
+                  [&](const BalanceSample& sample) { return !is_metered(sample, unit); })) {
+    lag_mw = grid.units[unit].max_mw - newest.units[unit].get_model_mw();
+  }
   const std::size_t bus = to_index(grid.units[unit].bus);
   const UnitValues& values = newest.units[unit];
   const double tolerance_mw =
@@ -181,9 +191,10 @@ void UnitSources::check_meter(BalanceHistory& history, const Grid& grid, std::si
           history.end() - 2, history.end(),
           [&](const BalanceSample& sample) {
             const UnitValues& item = sample.units[unit];
+            // The model may have caught up with any part of its lag.
+            const double error_mw = item.meter.mw - item.get_model_mw();
             return item.meter.is_online == true && is_online(unit, sample.index) &&
-                   std::min<double>(std::abs(item.meter.mw - item.get_model_mw()),
-                                    std::abs(item.meter.mw - item.get_model_mw() - start_mw)) >
+                   std::abs(error_mw - lag_mw / 2) - std::abs(lag_mw / 2) >
                        tolerance_mw + (sample.is_missing[bus] ? grid.units[unit].rating_mva : 0) +
                            2 * std::abs((1 - sample.voltages_pu[static_cast<Eigen::Index>(bus)]) *
                                         item.get_model_mw());
