@@ -53,6 +53,7 @@ ShedLedger::ShedLedger(const Grid& grid, const SystemOptions& options)
 }
 
 void ShedLedger::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) {
+  listing_.key.reset();
   const wire::TableHeader& header = slice->header();
   tabled_feeder_count_ = std::min<std::size_t>(header.feeder_count(), feeders_.size());
   // The first round of an incident must not wait for every row to be read.
@@ -186,6 +187,7 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
   if (time < substation.read_time - report_timeout_ || now - time > late_relay_timeout) {
     return;
   }
+  listing_.key.reset();
   const GridTime previous_time = substation.read_time;
   substation.read_time = std::max(previous_time, time);
   substation.arrival_time = now;
@@ -222,6 +224,7 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
 
 void ShedLedger::add_round(GridTime now, const wire::IncidentSummary& summary,
                            const std::vector<bool>& has_feeder) {
+  listing_.key.reset();
   const wire::ShedRound& round = summary.round();
   std::vector<std::uint32_t> excluded(summary.excluded_feeders_size());
   std::partial_sum(summary.excluded_feeders().begin(), summary.excluded_feeders().end(),
@@ -384,37 +387,65 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
   return entry;
 }
 
-std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t order_id,
-                                                  SampleIndex first_index) const {
-  std::vector<LedgerEntry> entries;
-  for (const ReclosedOpening& opening : reclosed_openings_) {
-    if (opening.index >= first_index) {
-      entries.push_back(
-          {.feeder = opening.feeder, .state = FeederState::open, .load_mw = opening.load_mw});
-    }
+void ShedLedger::update_listing(GridTime now, std::uint64_t order_id) const {
+  if (const std::pair key(now, order_id); std::exchange(listing_.key, key) == key) {
+    return;
   }
+  struct RankedFeeder {
+    FeederId feeder{};
+    std::uint32_t rank = 0;
+    std::uint32_t entry_index = 0;
+  };
   // A counting sort. `ends` first counts the entries of each rank, one position later.
-  std::vector<std::pair<FeederId, std::uint32_t>> ranks;
-  ranks.reserve(feeders_.size());
+  std::vector<RankedFeeder> ranked_feeders;
+  ranked_feeders.reserve(feeders_.size());
   std::vector<std::uint32_t> ends(feeders_.size() + 2);
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     const FeederRecord& record = feeders_[index];
     const bool is_switched =
         record.opening_index ? record.is_manual : now - record.switch_time <= report_timeout_;
     const std::uint32_t rank = find_rank(record, order_id);
-    const std::optional<SampleIndex> opening_index =
-        find_opening_index(now, to_id<FeederId>(index));
-    if (!is_switched && (opening_index ? *opening_index >= first_index : rank != 0)) {
-      ranks.emplace_back(to_id<FeederId>(index), rank);
+    if (!is_switched && (rank != 0 || find_opening_index(now, to_id<FeederId>(index)))) {
+      ranked_feeders.push_back({to_id<FeederId>(index), rank});
       ++ends[rank + 1];
     }
   }
-  ends.front() = entries.size();
   std::partial_sum(ends.begin(), ends.end(), ends.begin());
-  entries.resize(ends.back());
-  for (const auto& [feeder, rank] : ranks) {
-    // An assignment would read back the narrow stores of each field, which stalls the processor.
-    new (&entries[ends[rank]++]) LedgerEntry(describe_feeder(now, feeder, rank, first_index));
+  for (RankedFeeder& item : ranked_feeders) {
+    item.entry_index = ends[item.rank]++;
+  }
+  std::vector<LedgerEntry>& entries = listing_.entries;
+  entries.resize(ranked_feeders.size());
+  visit_with_prefetch(
+      ranked_feeders,
+      [&](const RankedFeeder& item) {
+        prefetch_bytes(std::as_bytes(std::span(&entries[item.entry_index], 1)));
+      },
+      [&](const RankedFeeder& item) {
+        // An assignment would read back the narrow stores of each field, which stalls the
+        // processor.
+        new (&entries[item.entry_index]) LedgerEntry(
+            describe_feeder(now, item.feeder, item.rank, to_sample_index(distant_past)));
+      });
+}
+
+std::vector<LedgerEntry> ShedLedger::list_entries(GridTime now, std::uint64_t order_id,
+                                                  SampleIndex first_index) const {
+  update_listing(now, order_id);
+  std::vector<LedgerEntry> entries;
+  entries.reserve(reclosed_openings_.size() + listing_.entries.size());
+  for (const ReclosedOpening& opening : reclosed_openings_) {
+    if (opening.index >= first_index) {
+      entries.push_back(
+          {.feeder = opening.feeder, .state = FeederState::open, .load_mw = opening.load_mw});
+    }
+  }
+  for (const LedgerEntry& entry : listing_.entries) {
+    if (entry.state == FeederState::stuck) {
+      entries.push_back(describe_feeder(now, entry.feeder, entry.rank, first_index));
+    } else if (!entry.opening_index || *entry.opening_index >= first_index) {
+      entries.push_back(entry);
+    }
   }
   return entries;
 }

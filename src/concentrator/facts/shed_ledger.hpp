@@ -68,7 +68,10 @@ class ShedLedger {
   void set_summary_start(std::optional<GridTime> time) { summary_start_ = time; }
 
   /// The readings of sample `index` have arrived, or are overdue.
-  void set_frame_index(SampleIndex index) { frame_time_ = to_sample_time(index); }
+  void set_frame_index(SampleIndex index) {
+    frame_time_ = to_sample_time(index);
+    listing_.key.reset();
+  }
 
   /// Whether every feeder that the leader knows has a row.
   bool has_all_rows() const { return row_count_ > 0 && row_count_ >= tabled_feeder_count_; }
@@ -139,6 +142,15 @@ class ShedLedger {
     double correction_mw = 0;
   };
 
+  /// The entries with every automatic opening, and with no retry of a stuck breaker. One round
+  /// lists them for up to three values of `first_index`, in each island.
+  struct Listing {
+    /// The time and the order's id. Every change of a record resets it.
+    std::optional<std::pair<GridTime, std::uint64_t>> key;
+    std::vector<LedgerEntry> entries;
+  };
+
+  void update_listing(GridTime now, std::uint64_t order_id) const;
   OrderRank read_rank(const FeederRecord& record, std::uint64_t order_id) const;
   std::uint32_t find_rank(const FeederRecord& record, std::uint64_t order_id) const;
   FeederState classify_closed_feeder(GridTime now, const FeederRecord& record,
@@ -160,6 +172,7 @@ class ShedLedger {
   std::vector<FeederRecord> feeders_;
   std::vector<SubstationRecord> substations_;
   std::vector<ReclosedOpening> reclosed_openings_;
+  mutable Listing listing_;
   // The sums over the feeders with `has_load`, of their first loads and of their peaks.
   double first_load_mw_ = 0;
   double loaded_peak_mw_ = 0;
