@@ -9,41 +9,71 @@ namespace {
 
 using IndexList = google::protobuf::RepeatedField<std::uint32_t>;
 
-/// Each entry of `differences` is relative to the previous one. Returns true if any is removed.
-bool trim_differences(std::span<const FeederId> feeders, IndexList& differences) {
-  std::uint32_t index = 0;
-  std::uint32_t kept_index = 0;
-  int kept_count = 0;
-  for (const std::uint32_t difference : differences) {
-    index += difference;
-    if (std::ranges::binary_search(feeders, FeederId{index})) {
-      differences[kept_count++] = index - std::exchange(kept_index, index);
-    }
+/// Calls `visit(list)` for each list of `summary` and of its islands. Each entry of a list is
+/// relative to the previous one.
+void visit_lists(wire::IncidentSummary& summary, const auto& visit) {
+  visit(*summary.mutable_excluded_feeders());
+  visit(*summary.mutable_stuck_feeders());
+  visit(*summary.mutable_island_substations());
+  for (wire::IncidentSummary& island : *summary.mutable_islands()) {
+    visit_lists(island, visit);
   }
-  const bool has_changed = kept_count < differences.size();
-  differences.Truncate(kept_count);
-  return has_changed;
 }
 
-bool trim_lists(std::span<const FeederId> feeders, wire::IncidentSummary& summary) {
-  bool has_changed = trim_differences(feeders, *summary.mutable_excluded_feeders());
-  has_changed |= trim_differences(feeders, *summary.mutable_stuck_feeders());
-  has_changed |= trim_differences(feeders, *summary.mutable_island_substations());
-  for (wire::IncidentSummary& island : *summary.mutable_islands()) {
-    has_changed |= trim_lists(feeders, island);
+/// Calls `visit(feeder)` for each of `list` that is in `feeders`. Both ascend.
+void visit_common_feeders(std::span<const FeederId> list, std::span<const FeederId> feeders,
+                          const auto& visit) {
+  auto entry = list.begin();
+  for (const FeederId feeder : feeders) {
+    if (entry != list.end() && *entry < feeder) {
+      entry = std::lower_bound(entry, list.end(), feeder);
+    }
+    for (; entry != list.end() && *entry == feeder; ++entry) {
+      visit(feeder);
+    }
   }
-  return has_changed;
 }
 
 }  // namespace
 
-std::shared_ptr<const wire::Message> trim_summary(const wire::IncidentSummary& summary,
-                                                  std::span<const FeederId> feeders) {
-  if (summary.excluded_feeders().empty() && summary.islands().empty()) {
+SummaryTrimmer::SummaryTrimmer(const wire::IncidentSummary& summary)
+    : bare_message_(std::make_shared<wire::Message>()) {
+  visit_lists(*bare_message_->mutable_incident_summary() = summary, [this](IndexList& differences) {
+    std::vector<FeederId>& list = lists_.emplace_back();
+    for (std::uint32_t index = 0; const std::uint32_t difference : differences) {
+      list.push_back(FeederId{index += difference});
+    }
+    entry_count_ += list.size();
+    differences.Clear();
+  });
+}
+
+std::shared_ptr<const wire::Message> SummaryTrimmer::trim_lists(
+    std::span<const FeederId> feeders) const {
+  std::size_t kept_count = 0;
+  for (const std::vector<FeederId>& list : lists_) {
+    visit_common_feeders(list, feeders, [&](FeederId /*feeder*/) { ++kept_count; });
+  }
+  if (kept_count == entry_count_) {
     return nullptr;
   }
-  auto message = std::make_shared<wire::Message>();
-  return trim_lists(feeders, *message->mutable_incident_summary() = summary) ? message : nullptr;
+  if (kept_count == 0) {
+    return bare_message_;
+  }
+  auto message = std::make_shared<wire::Message>(*bare_message_);
+  auto list = lists_.begin();
+  visit_lists(*message->mutable_incident_summary(), [&](IndexList& differences) {
+    std::uint32_t previous_index = 0;
+    visit_common_feeders(*list++, feeders, [&](FeederId feeder) {
+      differences.Add(to_index(feeder) - std::exchange(previous_index, to_index(feeder)));
+    });
+  });
+  return message;
+}
+
+std::shared_ptr<const wire::Message> trim_summary(const wire::IncidentSummary& summary,
+                                                  std::span<const FeederId> feeders) {
+  return SummaryTrimmer(summary).trim_lists(feeders);
 }
 
 void add_island_summary(wire::IncidentSummary island, std::span<const std::uint32_t> substations,

@@ -22,8 +22,24 @@ std::vector<std::uint32_t> list_island_substations(const wire::IncidentSummary& 
 const wire::IncidentSummary& get_island_summary(const wire::IncidentSummary& summary,
                                                 FeederId first_feeder);
 
-/// Returns a message with `summary`, without the entries of its lists that name none of `feeders`,
-/// which ascend. Its size then does not grow with the grid. Returns null if no entry is removed.
+/// Removes from one summary what does not concern a host, so that its size does not grow with the
+/// grid. The time for each host does not either.
+class SummaryTrimmer {
+ public:
+  explicit SummaryTrimmer(const wire::IncidentSummary& summary);
+
+  /// Returns a message with the summary, without the entries of its lists that name none of
+  /// `feeders`, which ascend. Returns null if no entry is removed. All results that keep no entry
+  /// are one object.
+  std::shared_ptr<const wire::Message> trim_lists(std::span<const FeederId> feeders) const;
+
+ private:
+  std::vector<std::vector<FeederId>> lists_;
+  std::size_t entry_count_ = 0;                  ///< Of all `lists_`.
+  std::shared_ptr<wire::Message> bare_message_;  ///< With every list empty.
+};
+
+/// `SummaryTrimmer::trim_lists` for a single host.
 std::shared_ptr<const wire::Message> trim_summary(const wire::IncidentSummary& summary,
                                                   std::span<const FeederId> feeders);
 

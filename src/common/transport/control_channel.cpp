@@ -5,8 +5,6 @@
 #include <optional>
 #include <utility>
 
-#include "common/protocol/island_summaries.hpp"
-
 namespace zomara {
 namespace {
 
@@ -82,6 +80,7 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
       outgoing.message->SerializeToString(&serialized_message_);
       previous_message = outgoing.message;
       ++message_number_;
+      trimmer_.reset();
     }
     const Delivery delivery = get_delivery(*outgoing.message);
     // Each injected link has its own delay, so substations cannot share a broadcast then.
@@ -114,6 +113,18 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
   outbox.clear();
 }
 
+const std::string& ControlChannel::serialize_summary(const wire::Message& message,
+                                                     const BroadcastHost& host) {
+  if (!trimmer_) {
+    trimmer_.emplace(message.incident_summary());
+  }
+  const std::shared_ptr<const wire::Message> trimmed = trimmer_->trim_lists(host.feeders);
+  if (trimmed && std::exchange(trimmed_message_, trimmed) != trimmed) {
+    trimmed->SerializeToString(&serialized_trimmed_message_);
+  }
+  return trimmed ? serialized_trimmed_message_ : serialized_message_;
+}
+
 void ControlChannel::queue_broadcast(Now now, const OutgoingMessage& outgoing) {
   const NodeId destination = outgoing.destination;
   const std::uint32_t* host_index = host_by_relay_.find_value(destination);
@@ -124,8 +135,7 @@ void ControlChannel::queue_broadcast(Now now, const OutgoingMessage& outgoing) {
   const bool is_first_relay =
       std::exchange(host.last_message_number, message_number_) != message_number_;
   if (is_first_relay) {
-    const auto trimmed = trim_summary(outgoing.message->incident_summary(), host.feeders);
-    host.summary = trimmed ? trimmed->SerializeAsString() : serialized_message_;
+    host.summary = serialize_summary(*outgoing.message, host);
   }
   // A broadcast is one datagram, so each relay gets its own copy of a longer summary.
   if (host.summary.size() > max_message_size) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/protocol/fragment.hpp"
+#include "common/protocol/island_summaries.hpp"
 #include "common/protocol/outbox.hpp"
 #include "common/transport/secure_channel.hpp"
 
@@ -52,6 +53,8 @@ class ControlChannel : private SecureChannel {
   };
 
   void set_hosts(const NodeConfig& config);
+  /// Returns `message`, which is in `serialized_message_`, as it travels to `host`.
+  const std::string& serialize_summary(const wire::Message& message, const BroadcastHost& host);
   void queue_broadcast(Now now, const OutgoingMessage& outgoing);
   /// A `payload` that fits a datagram is sent whole.
   void queue_fragments(Now now, NodeId destination, std::string_view payload,
@@ -65,6 +68,9 @@ class ControlChannel : private SecureChannel {
   NodeMap<std::uint32_t> host_by_relay_;
   std::uint64_t message_number_ = 0;  ///< Of `serialized_message_`.
   std::string serialized_message_;
+  std::optional<SummaryTrimmer> trimmer_;  ///< For that message, once it has been broadcast.
+  std::shared_ptr<const wire::Message> trimmed_message_;  ///< The last that `trimmer_` returned.
+  std::string serialized_trimmed_message_;
   std::uint32_t next_fragmented_id_;  ///< It starts elsewhere after a restart.
   std::map<NodeId, FragmentAssembler> assemblers_;
 };

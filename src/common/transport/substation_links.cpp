@@ -151,6 +151,8 @@ void SubstationLinks::transmit_messages(GridTime now, const LinkLimits& limits, 
                                         const Outbox& outbox, std::size_t summary_copy_count,
                                         const Receiver& receive_message) {
   const std::optional<SubstationId> source = find_substation(sender);
+  std::optional<SummaryTrimmer> trimmer;
+  const wire::Message* summary_message = nullptr;  // That of `trimmer`.
   for (auto first = outbox.begin(); first != outbox.end();) {
     const std::optional<SubstationId> destination = find_substation(first->destination);
     const auto end = std::find_if(first + 1, outbox.end(), [&](const OutgoingMessage& next) {
@@ -175,8 +177,12 @@ void SubstationLinks::transmit_messages(GridTime now, const LinkLimits& limits, 
       delay = transmit(*destination, LinkDirection::down,
                        get_bundle_size(message->ByteSizeLong(), end - first));
     } else {
-      const auto trimmed = trim_summary(message->incident_summary(), grid_[*destination].feeders);
-      message = trimmed ? trimmed : message;
+      if (std::exchange(summary_message, message.get()) != message.get()) {
+        trimmer.emplace(message->incident_summary());
+      }
+      const auto trimmed = trimmer.value().trim_lists(grid_[*destination].feeders);
+      // A receiver tells datagrams apart by their message objects.
+      message = trimmed ? std::make_shared<wire::Message>(*trimmed) : message;
       for (std::size_t copy = 0; copy < summary_copy_count; ++copy) {
         const std::optional<Duration> copy_delay = transmit(
             *destination, LinkDirection::down, envelope_overhead + message->ByteSizeLong());
