@@ -73,6 +73,14 @@ Sides group_by_machines(const BalanceContext& context, std::span<const Line* con
 
 void assign_unmeasured_buses(const BalanceContext& context, const BalanceSample& reference,
                              const std::vector<bool>& is_measured, Sides& sides) {
+  const auto is_movable = [&](const Line& line) {
+    const std::size_t from = to_index(line.from_bus);
+    const std::size_t to = to_index(line.to_bus);
+    return sides[from] != sides[to] && !(is_measured[from] && is_measured[to]);
+  };
+  if (std::ranges::none_of(context.grid.lines, is_movable)) {
+    return;
+  }
   const BalanceSample& sample = context.history.back();
   const Eigen::VectorXd injections_mw = sum_injections_mva(context, sample).real();
   // Both sides balance once they are right. A faulty meter upsets one of them.

@@ -58,29 +58,29 @@ IslandBalance::IslandBalance(const BalanceContext& context, std::vector<std::uin
 
 std::array<PowerEstimate, 2> IslandBalance::measure_exports(const BalanceSample& sample) const {
   std::array<PowerEstimate, 2> exports;
+  std::array<double, 2> variances{};
   const Eigen::VectorXd injections_mw = sum_injections_mva(context_, sample).real();
   for (Eigen::Index bus = 0; bus < injections_mw.size(); ++bus) {
-    PowerEstimate& side = exports.at(sides_[bus]);
-    side.mean_mw += injections_mw[bus];
-    side.sigma_mw = std::hypot(
-        side.sigma_mw, load_error_share * sample.loads_mw[bus],
-        sample.is_missing[bus]
-            ? (unmeasured_load_share + std::abs(1 - sample.voltages_pu[bus])) * sample.loads_mw[bus]
-            : 0.0);
+    const double unmeasured_share =
+        sample.is_missing[bus] ? unmeasured_load_share + std::abs(1 - sample.voltages_pu[bus]) : 0;
+    exports.at(sides_[bus]).mean_mw += injections_mw[bus];
+    variances.at(sides_[bus]) += std::pow(load_error_share * sample.loads_mw[bus], 2) +
+                                 std::pow(unmeasured_share * sample.loads_mw[bus], 2);
   }
   for (std::size_t unit = 0; unit < sample.units.size(); ++unit) {
     const UnitOutput output = context_.units.get_output(sample, unit);
     const UnitValues& values = sample.units[unit];
-    double& sigma_mw = exports.at(get_side(unit)).sigma_mw;
-    sigma_mw = std::hypot(sigma_mw, output_error_share * output.mva.real(),
-                          output.source >= UnitOutput::Source::model
-                              ? modelled_swing_error_share * values.swing_mw +
-                                    std::min(values.upset_mw, values.rigid_error_mw)
-                              : 0.0);
+    const double model_error_mw = output.source >= UnitOutput::Source::model
+                                      ? modelled_swing_error_share * values.swing_mw +
+                                            std::min(values.upset_mw, values.rigid_error_mw)
+                                      : 0.0;
+    variances.at(get_side(unit)) +=
+        std::pow(output_error_share * output.mva.real(), 2) + std::pow(model_error_mw, 2);
   }
   for (std::size_t side = 0; side < exports.size(); ++side) {
     exports.at(side).mean_mw -= losses_.at(side).mean_mw;
-    exports.at(side).sigma_mw = std::hypot(exports.at(side).sigma_mw, losses_.at(side).sigma_mw);
+    exports.at(side).sigma_mw =
+        std::hypot(std::sqrt(variances.at(side)), losses_.at(side).sigma_mw);
   }
   return exports;
 }

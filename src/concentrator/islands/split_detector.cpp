@@ -63,30 +63,34 @@ std::vector<const Line*> list_closed_lines(const Grid& grid,
   return lines;
 }
 
+Eigen::Index get_line_index(const Grid& grid, const Line* line) { return line - grid.lines.data(); }
+
 }  // namespace
 
-/// The least that the flow would have changed if the line were closed, positive from `from_bus`.
-double SplitDetector::compute_slip_mw(const Line& line, const BalanceSample& sample,
-                                      int count) const {
-  const std::size_t from = to_index(line.from_bus);
-  const std::size_t to = to_index(line.to_bus);
-  // The line across which machines slip poles has no voltage at either end.
-  if (std::max(sample.voltages_pu[static_cast<Eigen::Index>(from)],
-               sample.voltages_pu[static_cast<Eigen::Index>(to)]) < undervoltage_pu_) {
-    return 0;
+/// By line: the least that its flow would have changed in the newest `count` samples if it were
+/// closed, positive from `from_bus`.
+Eigen::ArrayXd SplitDetector::compute_slips_mw(const BalanceContext& context, int count) const {
+  Eigen::ArrayXf lowest_hz = readings_.back().slips_hz;
+  Eigen::ArrayXf highest_hz = lowest_hz;
+  for (auto reading = readings_.end() - count; reading != readings_.end() - 1; ++reading) {
+    lowest_hz = lowest_hz.min(reading->slips_hz);
+    highest_hz = highest_hz.max(reading->slips_hz);
   }
-  float lowest_hz = std::numeric_limits<float>::max();
-  float highest_hz = -lowest_hz;
-  for (auto reading = readings_.end() - count; reading != readings_.end(); ++reading) {
-    const float slip_hz = reading->deviations_hz[from] - reading->deviations_hz[to];
-    lowest_hz = std::min(lowest_hz, slip_hz);
-    highest_hz = std::max(highest_hz, slip_hz);
+  const Eigen::ArrayXf least_hz = lowest_hz.max(highest_hz.min(0));
+  const Eigen::VectorXd& voltages_pu = context.history.back().voltages_pu;
+  Eigen::ArrayXd slips_mw(least_hz.size());
+  for (Eigen::Index index = 0; const Line& line : context.grid.lines) {
+    const double from_pu = voltages_pu[to_index(line.from_bus)];
+    const double to_pu = voltages_pu[to_index(line.to_bus)];
+    const double slip_rad =
+        2 * std::numbers::pi * count * to_seconds(sample_period) * least_hz[index];
+    // The line across which machines slip poles has no voltage at either end.
+    slips_mw[index++] = std::max(from_pu, to_pu) < undervoltage_pu_
+                            ? 0
+                            : min_susceptance_share * network_base_mva / line.reactance_pu *
+                                  slip_rad * from_pu * to_pu;
   }
-  const double slip_rad = 2 * std::numbers::pi * count * to_seconds(sample_period) *
-                          std::clamp(0.0F, lowest_hz, std::max(lowest_hz, highest_hz));
-  return min_susceptance_share * network_base_mva / line.reactance_pu * slip_rad *
-         sample.voltages_pu[static_cast<Eigen::Index>(from)] *
-         sample.voltages_pu[static_cast<Eigen::Index>(to)];
+  return slips_mw;
 }
 
 /// The estimator excludes an island that has not been found as it does a failed sensor. But that
@@ -120,14 +124,10 @@ void SplitDetector::remove_failed_sensors(const DeficitEstimator& estimator,
 }
 
 /// The first sample of the slip in its present direction.
-SampleIndex SplitDetector::find_onset(const Line& line) const {
-  const auto get_slip_hz = [&line](const Reading& reading) {
-    return reading.deviations_hz[to_index(line.from_bus)] -
-           reading.deviations_hz[to_index(line.to_bus)];
-  };
-  const float newest_hz = get_slip_hz(readings_.back());
+SampleIndex SplitDetector::find_onset(Eigen::Index line) const {
+  const float newest_hz = readings_.back().slips_hz[line];
   const auto earlier = std::find_if(readings_.rbegin(), readings_.rend(), [&](const Reading& item) {
-    return get_slip_hz(item) / newest_hz < 0.1F;
+    return item.slips_hz[line] / newest_hz < 0.1F;
   });
   return std::prev(earlier)->index;
 }
@@ -161,6 +161,11 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
   }
   has_returned_area_ = exceeds_fault_budget(returned_count, dead_counts_.size());
   context.graph.fill_missing_values(reading.deviations_hz);
+  reading.slips_hz.resize(std::ssize(context.grid.lines));
+  std::ranges::transform(context.grid.lines, reading.slips_hz.begin(), [&](const Line& line) {
+    return reading.deviations_hz[to_index(line.from_bus)] -
+           reading.deviations_hz[to_index(line.to_bus)];
+  });
   if (std::ssize(readings_) > reference_count) {
     readings_.pop_front();
   }
@@ -178,12 +183,15 @@ std::optional<SplitFinding> SplitDetector::add_frame(const GridFrame& frame,
   std::optional<SplitFinding> split =
       confirm_reported_split(estimator, reported_sides, reported_lines);
   for (const int count : slip_counts) {
-    if (sample_count <= count) {
+    if (split || sample_count <= count) {
       return split;
     }
-    split = split ? split : confirm_slip(estimator, lines, reported_sides, count);
-    split =
-        split ? split : confirm_slip(estimator, lines, group_by_slip(context, lines, count), count);
+    const Eigen::ArrayXd slips_mw = compute_slips_mw(context, count);
+    split = confirm_slip(estimator, lines, slips_mw, reported_sides, count);
+    if (!split) {
+      split =
+          confirm_slip(estimator, lines, slips_mw, group_by_slip(context, lines, slips_mw), count);
+    }
   }
   return split ? split : find_dead_buses(estimator);
 }
@@ -286,20 +294,29 @@ std::optional<SplitFinding> SplitDetector::find_dead_buses(
 }
 
 /// Joins the buses along the lines with the least slip.
-Sides SplitDetector::group_by_slip(const BalanceContext& context, std::vector<const Line*> lines,
-                                   int count) const {
-  std::vector<double> slips_mw(context.grid.lines.size());
-  const auto get_slip_mw = [&](const Line* line) -> double& {
-    return slips_mw[line - context.grid.lines.data()];
-  };
+Sides SplitDetector::group_by_slip(const BalanceContext& context,
+                                   std::span<const Line* const> lines,
+                                   const Eigen::ArrayXd& slips_mw) const {
+  // Most lines have no slip, and need no sorting.
+  std::vector<const Line*> ordered_lines;
+  std::vector<std::pair<double, const Line*>> slipping_lines;
   for (const Line* line : lines) {
-    get_slip_mw(line) = std::abs(compute_slip_mw(*line, context.history.back(), count));
+    if (const double mw = std::abs(slips_mw[get_line_index(context.grid, line)]); mw > 0) {
+      slipping_lines.emplace_back(mw, line);
+    } else {
+      ordered_lines.push_back(line);
+    }
   }
-  if (std::ranges::none_of(slips_mw, [](double mw) { return mw >= ShedSchedule::min_loss_mw; })) {
+  if (std::ranges::none_of(slipping_lines, [](const auto& item) {
+        return item.first >= ShedSchedule::min_loss_mw;
+      })) {
     return {};
   }
-  std::ranges::stable_sort(lines, {}, get_slip_mw);
-  Sides sides = group_by_machines(context, lines);
+  std::ranges::sort(slipping_lines);
+  for (const auto& [mw, line] : slipping_lines) {
+    ordered_lines.push_back(line);
+  }
+  Sides sides = group_by_machines(context, ordered_lines);
   if (!sides.empty()) {
     assign_unmeasured_buses(context, get_reference(context.history), readings_.back().is_measured,
                             sides);
@@ -309,6 +326,7 @@ Sides SplitDetector::group_by_slip(const BalanceContext& context, std::vector<co
 
 std::optional<SplitFinding> SplitDetector::confirm_slip(const DeficitEstimator& estimator,
                                                         std::span<const Line* const> lines,
+                                                        const Eigen::ArrayXd& slips_mw,
                                                         const Sides& sides, int count) const {
   const BalanceContext context = estimator.get_context();
   if (sides.empty() || find_machines(context, sides) != std::array{true, true}) {
@@ -325,14 +343,15 @@ std::optional<SplitFinding> SplitDetector::confirm_slip(const DeficitEstimator& 
   for (const Line* line : lines) {
     const int direction = sides[to_index(line->to_bus)] - sides[to_index(line->from_bus)];
     if (direction != 0) {
-      const double slip_mw = compute_slip_mw(*line, history.back(), count);
+      const Eigen::Index line_index = get_line_index(context.grid, line);
+      const double slip_mw = slips_mw[line_index];
       for (const BusId bus : {line->from_bus, line->to_bus}) {
         end_hz.at(sides[to_index(bus)]) += reading.deviations_hz[to_index(bus)];
       }
       ++line_count;
       lowest_mw = std::min(lowest_mw, direction * slip_mw);
       highest_mw = std::max(highest_mw, direction * slip_mw);
-      onset_index = slip_mw == 0 ? onset_index : std::max(onset_index, find_onset(*line));
+      onset_index = slip_mw == 0 ? onset_index : std::max(onset_index, find_onset(line_index));
     }
   }
   const double slip_mw = std::max(lowest_mw, -highest_mw);

@@ -32,20 +32,23 @@ class SplitDetector {
     SampleIndex index = 0;
     std::vector<float> deviations_hz;  ///< By bus, with the missing ones interpolated.
     std::vector<bool> is_measured;
+    Eigen::ArrayXf
+        slips_hz;  ///< By line: the deviation of its `from_bus` less that of its `to_bus`.
   };
 
   std::optional<SplitFinding> confirm_reported_split(const DeficitEstimator& estimator,
                                                      const Sides& sides,
                                                      const ReportedLines& reported_lines) const;
-  Sides group_by_slip(const BalanceContext& context, std::vector<const Line*> lines,
-                      int count) const;
+  Sides group_by_slip(const BalanceContext& context, std::span<const Line* const> lines,
+                      const Eigen::ArrayXd& slips_mw) const;
   std::optional<SplitFinding> confirm_slip(const DeficitEstimator& estimator,
-                                           std::span<const Line* const> lines, const Sides& sides,
+                                           std::span<const Line* const> lines,
+                                           const Eigen::ArrayXd& slips_mw, const Sides& sides,
                                            int count) const;
   std::optional<SplitFinding> find_dead_buses(const DeficitEstimator& estimator) const;
   void remove_failed_sensors(const DeficitEstimator& estimator, std::vector<float>& deviations_hz);
-  double compute_slip_mw(const Line& line, const BalanceSample& sample, int count) const;
-  SampleIndex find_onset(const Line& line) const;
+  Eigen::ArrayXd compute_slips_mw(const BalanceContext& context, int count) const;
+  SampleIndex find_onset(Eigen::Index line) const;
 
   int jump_count_;
   double undervoltage_pu_;
