@@ -82,6 +82,8 @@ bool FleetTrace::add_frame(BusFrame readings) {
                               readings.index - jump_index_ < ShedSchedule::incident_count);
   FleetFrame frame{std::move(readings)};
   std::vector<float> valid_hz;
+  valid_hz.reserve(has_relay_.size());
+  frame.is_missing.resize(has_relay_.size());
   frame.phasors = static_cast<const BusFrame&>(frame);
   // On a small grid, a fault takes every bus under `undervoltage_pu_`.
   const auto bus_count = std::ranges::count(has_relay_, true);
@@ -89,7 +91,7 @@ bool FleetTrace::add_frame(BusFrame readings) {
   const bool uses_undervoltage =
       3 * std::ranges::count_if(frame.voltages_pu, is_normal) < bus_count;
   for (std::size_t bus = 0; bus < has_relay_.size(); ++bus) {
-    frame.is_missing.push_back(std::isnan(frame.deviations_hz[bus]));
+    frame.is_missing[bus] = std::isnan(frame.deviations_hz[bus]);
     float& usual_pu = usual_voltages_pu_[bus];
     if (is_normal(frame.voltages_pu[bus])) {
       usual_pu = std::isnan(usual_pu)
@@ -115,7 +117,7 @@ bool FleetTrace::add_frame(BusFrame readings) {
     return false;
   }
   const auto lowest = valid_hz.begin() + (valid_hz.size() > 1 ? 1 : 0);
-  std::ranges::nth_element(valid_hz, lowest);
+  std::ranges::partial_sort(valid_hz, lowest + 1);
   frame.lowest_hz = *lowest;
   frame.median_hz = select_median<float>(valid_hz);
   const bool is_jump = detect_jump(frame);
@@ -151,6 +153,9 @@ bool FleetTrace::detect_jump(const BusFrame& frame) {
   std::vector<double> deviations_hz;
   std::vector<double> curvatures_hz;
   std::vector<double> changes_pu;
+  for (std::vector<double>* values : {&deviations_hz, &curvatures_hz, &changes_pu}) {
+    values->reserve(frame.deviations_hz.size());
+  }
   for (std::size_t bus = 0; bus < frame.deviations_hz.size(); ++bus) {
     if (!std::isnan(frame.deviations_hz[bus])) {
       deviations_hz.push_back(frame.deviations_hz[bus]);

@@ -4,6 +4,8 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "common/core/median.hpp"
+
 namespace zomara {
 namespace {
 
@@ -24,7 +26,7 @@ void Trace::add_point(SampleIndex index, const TracePoint& point) {
 
 double select_middle(std::span<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
-  std::ranges::nth_element(values, middle);
+  select_nth(values, values.size() / 2);
   return values.size() % 2 == 1 ? *middle
                                 : (*middle + *std::max_element(values.begin(), middle)) / 2;
 }
