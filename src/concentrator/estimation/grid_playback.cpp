@@ -19,6 +19,9 @@ constexpr double max_slip_pu = 0.1;
 /// The longest fault, with a step before it and the samples that size it.
 constexpr std::size_t max_checkpoint_count = 2 * ShedSchedule::max_fault_count;
 
+/// One checkpoint in this many copies the machines.
+constexpr int checkpoints_per_copy = 10;
+
 /// The errors are those of the sum over all units, in which most of each unit's own cancels. The
 /// value after the last `error` changes nothing.
 Unit apply_error(Unit unit, MachineError error) {
@@ -44,18 +47,22 @@ Unit apply_error(Unit unit, MachineError error) {
 }
 
 /// The phasor of a bus with no relay is interpolated from its neighbours, so its machines are
-/// behind its lines. Returns their reactance for each MVA of those machines, or 0 for a measured
-/// bus.
-double compute_line_reactance_per_mva(const Grid& grid, BusId bus) {
-  if (std::ranges::find(grid.feeders, bus, &Feeder::bus) != grid.feeders.end()) {
-    return 0;
-  }
-  double susceptance_mva = 0;
+/// behind its lines. Returns, by bus, their reactance for each MVA of those machines, or 0 for a
+/// measured bus.
+std::vector<double> compute_line_reactances_per_mva(const Grid& grid) {
+  std::vector<double> values(grid.buses.size());
   for (const Line& line : grid.lines) {
-    const bool is_connected = line.from_bus == bus || line.to_bus == bus;
-    susceptance_mva += is_connected ? network_base_mva / std::abs(line.reactance_pu) : 0;
+    for (const BusId bus : {line.from_bus, line.to_bus}) {
+      values[to_index(bus)] += network_base_mva / std::abs(line.reactance_pu);
+    }
   }
-  return susceptance_mva > 0 ? 1 / susceptance_mva : 0;
+  for (double& value : values) {
+    value = value > 0 ? 1 / value : 0;
+  }
+  for (const Feeder& feeder : grid.feeders) {
+    values[to_index(feeder.bus)] = 0;
+  }
+  return values;
 }
 
 }  // namespace
@@ -68,9 +75,10 @@ GridPlayback::GridPlayback(const Grid& grid, const SystemOptions& options)
   for (const Unit& unit : grid.units) {
     ratings_mva[to_index(unit.bus)] += unit.is_synchronous() ? unit.rating_mva : 0;
   }
+  const std::vector<double> reactances_per_mva = compute_line_reactances_per_mva(grid);
   for (Unit unit : make_typical_ac_parameters(grid, nominal_hz_).units) {
     unit.machine.transformer_pu +=
-        ratings_mva[to_index(unit.bus)] * compute_line_reactance_per_mva(grid, unit.bus);
+        ratings_mva[to_index(unit.bus)] * reactances_per_mva[to_index(unit.bus)];
     units_.push_back({.governor = Governor<>(unit, nominal_hz_)});
     units_.back().unit = std::move(unit);
   }
@@ -123,6 +131,7 @@ void GridPlayback::start_machines(std::size_t unit_index, const BusFrame& frame,
     machine.update_derivatives(voltage_pu, model.setpoint_mw / unit.rating_mva,
                                {.damping_speed_pu = speed_pu});
     machines_.set_machine(unit_index, variant, machine);
+    has_unsaved_start_ = true;
   }
 }
 
@@ -137,7 +146,7 @@ bool GridPlayback::has_slipped(std::size_t unit) const {
 }
 
 void GridPlayback::advance_machines(const BusFrame& previous, const BusFrame& frame) {
-  std::vector<MachineBank::Input> inputs;
+  MachineInputs& inputs = unsaved_inputs_.emplace_back();
   inputs.reserve(units_.size());
   for (const UnitModel& model : units_) {
     const Unit& unit = model.unit;
@@ -246,30 +255,52 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
 }
 
 void GridPlayback::save_checkpoint(SampleIndex index) {
-  const bool is_full = checkpoints_.size() >= max_checkpoint_count;
-  Checkpoint checkpoint = is_full ? std::move(checkpoints_.front()) : Checkpoint{0, machines_};
-  if (is_full) {
-    checkpoints_.pop_front();
+  const auto has_machines = [](const Checkpoint& item) { return item.machines.has_value(); };
+  const auto newest_copy = std::find_if(checkpoints_.rbegin(), checkpoints_.rend(), has_machines);
+  Checkpoint checkpoint{.index = index, .inputs = std::exchange(unsaved_inputs_, {})};
+  if (std::exchange(has_unsaved_start_, false) || checkpoints_.empty() ||
+      newest_copy - checkpoints_.rbegin() + 1 >= checkpoints_per_copy) {
     checkpoint.machines = machines_;
   }
-  checkpoint.index = index;
-  checkpoint.has_started_in_fault.resize(units_.size());
-  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
-    checkpoint.has_started_in_fault[unit] = units_[unit].has_started_in_fault;
+  for (const UnitModel& model : units_) {
+    checkpoint.has_started_in_fault.push_back(model.has_started_in_fault);
   }
   checkpoints_.push_back(std::move(checkpoint));
+  if (checkpoints_.size() > max_checkpoint_count) {
+    if (const auto oldest = checkpoints_.end() - max_checkpoint_count; has_machines(*oldest)) {
+      checkpoints_.erase(checkpoints_.begin(), oldest);
+    }
+  }
+}
+
+/// Discards the later checkpoints. A fault is replayed several times from the same one, so that one
+/// keeps a copy.
+void GridPlayback::restore_checkpoint(std::size_t position) {
+  checkpoints_.resize(position + 1);
+  while (!checkpoints_[position].machines) {
+    --position;
+  }
+  machines_ = checkpoints_[position].machines.value();
+  while (++position < checkpoints_.size()) {
+    for (const MachineInputs& inputs : checkpoints_[position].inputs) {
+      machines_.advance_sample(inputs);
+    }
+  }
+  Checkpoint& checkpoint = checkpoints_.back();
+  if (!checkpoint.machines) {
+    checkpoint.machines = machines_;
+  }
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    units_[unit].has_started_in_fault = checkpoint.has_started_in_fault[unit];
+  }
 }
 
 bool GridPlayback::replay_machines(std::span<const BusFrame> frames) {
-  const Checkpoint* start = find_by_index(checkpoints_, frames.front().index);
-  if (start == nullptr) {
+  if (frames.size() > std::min(checkpoints_.size(), max_checkpoint_count) ||
+      checkpoints_[checkpoints_.size() - frames.size()].index != frames.front().index) {
     return false;
   }
-  machines_ = start->machines;
-  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
-    units_[unit].has_started_in_fault = start->has_started_in_fault[unit];
-  }
-  checkpoints_.erase(checkpoints_.end() - std::ssize(frames) + 1, checkpoints_.end());
+  restore_checkpoint(checkpoints_.size() - frames.size());
   for (std::ptrdiff_t index = 1; index < std::ssize(frames); ++index) {
     advance_machines(frames[index - 1], frames[index]);
     std::vector<UnitResponse>& responses = points_.end()[index - std::ssize(frames)].units;

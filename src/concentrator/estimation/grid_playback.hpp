@@ -65,14 +65,19 @@ class GridPlayback {
     bool has_started_in_fault = false;  ///< Its exciters then hold the wrong voltage.
   };
 
-  /// The machines at one sample.
+  using MachineInputs = std::vector<MachineBank::Input>;
+
+  /// The machines at one sample. A copy of them has 3 KB for each unit, so most checkpoints have
+  /// only the inputs that lead to them from the previous one.
   struct Checkpoint {
     SampleIndex index = 0;
-    MachineBank machines;
+    std::optional<MachineBank> machines;
+    std::vector<MachineInputs> inputs;
     std::vector<bool> has_started_in_fault;  ///< By unit.
   };
 
   void save_checkpoint(SampleIndex index);
+  void restore_checkpoint(std::size_t position);
   void start_machines(std::size_t unit_index, const BusFrame& frame, double inertial_mw);
   bool has_slipped(std::size_t unit) const;
   void advance_machines(const BusFrame& previous, const BusFrame& frame);
@@ -85,7 +90,10 @@ class GridPlayback {
   std::vector<UnitModel> units_;
   MachineBank machines_;
   std::deque<PlaybackPoint> points_;
-  std::deque<Checkpoint> checkpoints_;
+  std::deque<Checkpoint> checkpoints_;  ///< The first has its machines.
+  // What has changed `machines_` since the newest checkpoint.
+  std::vector<MachineInputs> unsaved_inputs_;
+  bool has_unsaved_start_ = false;
 };
 
 }  // namespace zomara
