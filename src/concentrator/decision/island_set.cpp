@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "common/core/parallel.hpp"
 #include "common/protocol/armed_units.hpp"
 #include "common/protocol/island_summaries.hpp"
 
@@ -12,6 +13,9 @@ constexpr float min_supplied_pu = 0.5F;
 
 /// Each costs an estimator and a part of the summary.
 constexpr std::size_t max_island_count = 8;
+
+/// Each side of a split replays its frames, which takes about 10 ms from this many buses on.
+constexpr std::size_t min_parallel_bus_count = 256;
 
 /// Within an island that has a machine, a missing reading is interpolated.
 float get_deviation_hz(const IslandMonitor& island, BusId bus, const BusFrame& readings) {
@@ -130,10 +134,15 @@ void IslandSet::split_island(std::size_t index, const GridSplit& split) {
   for (std::size_t bus = 0; bus < split.sides.size(); ++bus) {
     buses.at(split.sides[bus]).push_back(parent->get_grid().get_buses()[bus]);
   }
-  monitors_[index] = make_monitor(std::move(buses[0]), *parent, frames_);
-  monitors_[index]->add_split(split.onset_index, split.deficits[0], follows_loss);
-  monitors_.push_back(make_monitor(std::move(buses[1]), *parent, frames_));
-  monitors_.back()->add_split(split.onset_index, split.deficits[1], follows_loss);
+  std::array<std::unique_ptr<IslandMonitor>, 2> sides;
+  run_in_parallel(sides.size(), grid_->buses.size() < min_parallel_bus_count ? 1 : sides.size(),
+                  [&](std::size_t side) {
+                    sides.at(side) = make_monitor(std::move(buses.at(side)), *parent, frames_);
+                    sides.at(side)->add_split(split.onset_index, split.deficits.at(side),
+                                              follows_loss);
+                  });
+  monitors_[index] = std::move(sides[0]);
+  monitors_.push_back(std::move(sides[1]));
 }
 
 void IslandSet::join_islands() {
