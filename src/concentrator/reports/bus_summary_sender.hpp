@@ -48,7 +48,7 @@ class BusSummarySender {
   const Grid& grid_;
   std::vector<BusState> buses_;
   std::vector<BusReports> bus_reports_;  ///< By bus. It keeps its storage between summaries.
-  IntervalTimer timer_{period};
+  IntervalTimer timer_{period, get_job_phase(ShardJob::bus_summary, grid_.feeders.size())};
 };
 
 }  // namespace zomara

@@ -12,7 +12,8 @@ namespace zomara {
 /// invisible to the relay itself.
 class SensorComparison {
  public:
-  explicit SensorComparison(std::size_t feeder_count) : scores_(feeder_count) {}
+  explicit SensorComparison(std::size_t feeder_count)
+      : timer_(200ms, get_job_phase(ShardJob::sensors, feeder_count)), scores_(feeder_count) {}
 
   /// Sets and clears `ServedFeeder::has_sensor_alarm`.
   void update_alarms(GridTime now, Shard& shard);
@@ -20,7 +21,7 @@ class SensorComparison {
  private:
   void compare_substation(GridTime now, std::span<ServedFeeder> feeders);
 
-  IntervalTimer timer_{200ms};
+  IntervalTimer timer_;
   std::vector<std::int8_t> scores_;  ///< By feeder: disagreements less agreements, clamped.
   std::vector<float> frequencies_hz_;
 };

@@ -72,7 +72,7 @@ class TraceBuilder {
   // Sums over the feeders that have an average.
   double total_average_mw_ = 0;
   double total_peak_mw_ = 0;
-  IntervalTimer timer_{period};
+  IntervalTimer timer_{period, get_job_phase(ShardJob::trace, grid_.feeders.size())};
   std::array<Frame, frame_count> frames_;  ///< A ring, by sample index.
   std::int64_t newest_index_ = -1;
   std::int64_t summarized_index_ = -1;
