@@ -39,5 +39,16 @@ TEST(IslandSummaries, TrimmingKeepsWhatConcernsTheGivenFeeders) {
   EXPECT_EQ(get_island_summary(trimmed->incident_summary(), FeederId{24}).round().rank(), 20);
 }
 
+TEST(IslandSummaries, HostsThatNoEntryConcernsShareOneMessage) {
+  wire::IncidentSummary summary = make_summary(10, 100);
+  summary.add_excluded_feeders(5);
+  const SummaryTrimmer trimmer(summary);
+  const auto trimmed = trimmer.trim_lists(std::array{FeederId{4}});
+  EXPECT_THAT(trimmed->incident_summary().excluded_feeders(), testing::IsEmpty());
+  EXPECT_EQ(trimmed->incident_summary().round().rank(), 10);
+  EXPECT_EQ(trimmer.trim_lists(std::array{FeederId{6}}), trimmed);
+  EXPECT_EQ(trimmer.trim_lists(std::array{FeederId{4}, FeederId{5}}), nullptr);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -62,6 +62,18 @@ TEST_F(ShedLedgerTest, AFeederInARoundIsOpeningUntilItIsReadOpen) {
   EXPECT_THAT(ledger.list_entries(now, order_id, to_sample_index(now) + 1), testing::IsEmpty());
 }
 
+TEST_F(ShedLedgerTest, EntriesShowEachChangeThoughTheTimeIsTheSame) {
+  EXPECT_FALSE(get_entry().is_missing);
+  ledger.set_frame_index(to_sample_index(now) + 1);
+  EXPECT_TRUE(get_entry().is_missing);
+  send_round();
+  EXPECT_EQ(get_entry().state, FeederState::opening);
+  reading.set_open_breakers(1);
+  reading.set_sample_index(to_sample_index(now) + 1);
+  ledger.add_reading(now, reading);
+  EXPECT_EQ(get_entry().state, FeederState::open);
+}
+
 TEST_F(ShedLedgerTest, AFeederInARoundCountsThoughATableDisarmsItBeforeItIsReadOpen) {
   send_round();
   now += 40ms;
