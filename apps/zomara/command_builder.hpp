@@ -121,7 +121,7 @@ class CommandBuilder {
 
   /// `action` returns nothing, or false for a refused command.
   template <typename Action>
-  void set_action(int& exit_code, Action action) {
+  void set_action(int& exit_code, const Action& action) {
     command.callback([&exit_code, values = arguments, action] {
       Session session(values->session);
       for (const std::string& key : values->name_list_keys) {

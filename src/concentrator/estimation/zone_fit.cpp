@@ -328,6 +328,7 @@ double ZoneFit::compute_log_likelihood() const {
   double log_likelihood = 0;
   for (const Zone& zone : zones_) {
     std::vector<SampleIndex> trip_indexes;
+    trip_indexes.reserve(zone.units.size());
     for (const std::size_t unit : zone.units) {
       trip_indexes.push_back(context_->units.get_trip_index(unit));
     }

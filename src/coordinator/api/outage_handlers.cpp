@@ -149,6 +149,7 @@ HttpResponse get_outages_csv(const ApiRequest& request) {
   const OutageReport report =
       compute_outage_report(request.grid, request.coordinator.get_state().outages, query);
   std::vector<std::string> times;
+  times.reserve(query.boundaries.size());
   for (const GridTime time : query.boundaries) {
     times.push_back(zone.format_time(time));
   }

@@ -33,6 +33,7 @@ struct DescriptionVisitor {
     add_field("rotation_period_s", change.rotation_period_s);
     add_field("reserve_credit", change.reserve_credit);
     std::vector<std::string> unit_fields;
+    unit_fields.reserve(change.units.size());
     for (const std::uint32_t unit : change.units) {
       unit_fields.push_back(fmt::format("{} {}", change.is_armed == true ? "arm" : "disarm",
                                         grid.units.at(unit).name));

@@ -35,7 +35,7 @@ std::vector<std::size_t> compute_failure_distances(const wire::SwitchingProgram&
   for (const std::uint32_t feeder : program.failed_feeders()) {
     distances[feeder] = 0;
   }
-  const auto propagate_distances = [&](auto feeder, auto end) {
+  const auto propagate_distances = [&](auto feeder, const auto& end) {
     for (std::size_t distance = distances.size(); feeder != end; ++feeder) {
       distance = std::min(distance + 1, distances[to_index(*feeder)]);
       distances[to_index(*feeder)] = distance;

@@ -78,6 +78,7 @@ void Publisher::begin_state(GridTime now) {
   message_.sequence_number = 0;
   message_.state_time = encode_utc_time(now);
   std::vector<DataValue> values;
+  values.reserve(block_.attributes.size());
   for (const DataAttribute& attribute : block_.attributes) {
     values.push_back(make_value(attribute, outputs_[values.size()], message_.state_time));
   }

@@ -93,6 +93,7 @@ std::vector<std::uint32_t> find_bridges(const Grid& grid, const ModelInputs& inp
 
 std::string describe_contingency(const Grid& grid, const Contingency& contingency) {
   std::vector<std::string_view> names;
+  names.reserve(contingency.units.size());
   for (const UnitId unit : contingency.units) {
     names.emplace_back(grid[unit].name);
   }

@@ -26,6 +26,7 @@ Weights drop_small_weights(Eigen::MatrixXd weights) {
 
 std::vector<std::uint32_t> list_feeder_buses(const Grid& grid) {
   std::vector<std::uint32_t> buses;
+  buses.reserve(grid.feeders.size());
   for (const Feeder& feeder : grid.feeders) {
     buses.push_back(to_index(feeder.bus));
   }
@@ -61,6 +62,7 @@ void merge_load_data(const Grid& grid, const ModelInputs& inputs, GridEquivalent
                             &Bus::load_voltage_exponent}) {
     const auto sum_values = [&](auto get_value) {
       std::vector<double> values;
+      values.reserve(grid.buses.size());
       for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
         values.push_back(std::max(inputs.bus_load_mw[bus], 0.0) *
                          get_value(grid.buses[bus].*member));

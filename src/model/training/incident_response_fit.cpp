@@ -126,6 +126,7 @@ TrainedModels train_incidents(const Grid& grid, const SystemOptions& options,
   const EventSimulator simulator(grid, options, inputs, equivalent);
   TrainedModels models{equivalent.groups, std::vector<TrainedIncident>(sources.size())};
   std::vector<std::vector<TrialWeights>> group_weights;
+  group_weights.reserve(models.groups.size());
   for (const std::vector<std::uint32_t>& group : models.groups) {
     group_weights.push_back(compute_trial_weights(equivalent, group));
   }

@@ -16,6 +16,7 @@ TEST(WakeTreeRealTime, WakesEveryMemberThoughMostNeverPropagate) {
   WakeTree tree;
   std::atomic<std::size_t> wake_count = 0;
   std::vector<std::jthread> members;
+  members.reserve(member_count);
   for (std::size_t member = 0; member < member_count; ++member) {
     members.emplace_back([&, member] {
       const Futex& futex = tree.join_group(member);

@@ -18,6 +18,7 @@ inline Verdict run_events(std::string_view events, bool has_meters = true,
       .run_scenario();
 }
 
+// NOLINTNEXTLINE(readability-identifier-naming): as the matchers of GoogleMock.
 MATCHER(HoldsPromises, "") {
   *result_listener << format_verdict(arg);
   return arg.is_passed();

@@ -127,6 +127,7 @@ struct TestFleet {
   GridTime now{1'800'000'000s};
 };
 
+// NOLINTNEXTLINE(readability-identifier-naming): as the matchers of GoogleMock.
 MATCHER_P(IsFeeder, index, "") { return std::cmp_equal(to_index(arg), index); }
 
 class FleetCounting : public testing::Test, protected TestFleet {

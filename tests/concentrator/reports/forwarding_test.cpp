@@ -59,6 +59,7 @@ TEST_F(ForwardingTest, SendsAPartOfASubstationToTwoRunningRelaysOfTheRest) {
   deliver_slice(5);
   run_for(200ms);
   std::vector<std::size_t> counts;
+  counts.reserve(8);
   for (std::uint32_t index = 0; index < 8; ++index) {
     counts.push_back(list_sent({Role::relay, index}, wire::Message::kTableSlice).size());
   }

@@ -19,6 +19,7 @@ class MonitorRunnerTest : public testing::Test {
 
   void deliver_sample(MonitorRunner& runner, Outbox& outbox) const {
     std::vector<MonitorRunner::AcceptedReport> reports;
+    reports.reserve(grid.feeders.size());
     for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
       reports.push_back({{.sample_time = now,
                           .feeder = to_id<FeederId>(index),

@@ -21,6 +21,7 @@ TEST_P(InertiaStudyTest, CommitsEstimateWithinFivePercentAfterFirstTrip) {
     }
   });
   std::vector<bool> is_online;
+  is_online.reserve(scenario.grid->units.size());
   for (std::size_t index = 0; index < scenario.grid->units.size(); ++index) {
     is_online.push_back(scenario.plant.output_mw[index] > 0 &&
                         scenario.grid->units[index].name != record.losses.at(0).source);

@@ -42,6 +42,7 @@ struct OidcServiceTest : testing::Test {
 TEST_F(OidcServiceTest, SlowProviderDelaysOnlyRequestsThatNeedIt) {
   const HttpRequest request{.token = sign_token(provider.key, provider.claims)};
   std::vector<std::future<int>> statuses;
+  statuses.reserve(OidcService::max_call_count);
   for (std::size_t index = 0; index < OidcService::max_call_count; ++index) {
     statuses.push_back(send_request(request));
   }

@@ -25,6 +25,7 @@ class Explorer {
 
   std::vector<std::string> describe_violations() const {
     std::vector<std::string> lines;
+    lines.reserve(violations_.size());
     for (const auto& [name, violation] : violations_) {
       lines.push_back(fmt::format("{} in {} histories, such as: {}", name, violation.count,
                                   fmt::join(violation.shortest_history, ", ")));
