@@ -48,8 +48,16 @@ constexpr double remainder_log_odds = 3;
 constexpr int max_ramp_interval_count = count_samples(2s);
 constexpr double max_ramp_step_mw = 2 * ShedSchedule::min_loss_mw;
 
+/// A unit's noise moves the line losses by less than this share of the balance's noise.
+constexpr double max_loss_noise_share = 0.5;
+
 /// A search among a dozen candidates tests a few hundred sets of trips.
 constexpr std::size_t max_series_count = 512;
+
+/// The prior must be much wider than any loss, or it would shrink an uncertain size.
+double get_prior_sigma_mw(const PowerStep& step) {
+  return std::max(unbounded_jump_mw, step.supply_mw);
+}
 
 /// A ramp shows as a series of small steps, between which the level goes on moving.
 bool is_ramp(const PowerStep& step, const PowerStep& next) {
@@ -174,8 +182,8 @@ void BalanceFitter::extend_series(const BalanceContext& context, SampleIndex fir
         series_.unplaced_mw =
             std::max(0.0, flow.losses_mw - inputs[index].injections_mva.real().sum());
       }
-      series_.equations.push_back(
-          {first->index, build_equation(context, *first, surpluses_mw[index++], flow)});
+      series_.equations.push_back({first->index, flow.losses_mw,
+                                   build_equation(context, *first, surpluses_mw[index++], flow)});
       ++first;
     }
   }
@@ -236,10 +244,18 @@ BalanceEquation BalanceFitter::build_equation(const BalanceContext& context,
       2 * typical_resistance_ratio * series_.unplaced_mw *
       (angles_rad - series_.first_angles_rad).norm() / std::sqrt(angles_rad.size());
   equation.surplus_mw = surplus_mw - losses_mw;
-  equation.terms_mw[BalanceEquation::line_loss] = line_loss_error_share * losses_mw;
   const double load_mw = sample.loads_mw.sum();
   equation.noise_mw = std::sqrt(noise_variance + upset_mw * upset_mw +
                                 std::pow(model_noise_share * modelled_mw / 10, 2));
+  // The noise of a unit's power is in both the surplus and the losses, and would raise their
+  // coefficient with every sample. So the term has the noise of an earlier sample instead.
+  const double max_change_mw = max_loss_noise_share * equation.noise_mw;
+  const double earlier_losses_mw = std::ssize(series_.equations) < jump_count
+                                       ? losses_mw
+                                       : series_.equations.end()[-jump_count].losses_mw;
+  equation.terms_mw[BalanceEquation::line_loss] =
+      line_loss_error_share *
+      std::clamp(earlier_losses_mw, losses_mw - max_change_mw, losses_mw + max_change_mw);
   equation.model_error_mw =
       std::sqrt(model_variance + std::pow(metered_swing_error_share * swing_mw, 2));
   equation.swing_error_mw = std::sqrt(swing_variance + upset_mw * upset_mw / 2);
@@ -279,7 +295,7 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
   extend_series(context, series_.equations.empty() ? first : series_.equations.back().index + 1);
 
   std::vector<BalanceEquation> equations(newest - first + 1);
-  for (const auto& [index, equation] : series_.equations) {
+  for (const auto& [index, losses_mw, equation] : series_.equations) {
     if (index >= first) {
       equations[index - first] = equation;
     }
@@ -314,7 +330,7 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
         {static_cast<int>(step.before_index + 1 - first),
          step.has_trip
              ? std::hypot(explained_jump_mw, context.units.sum_output_sigmas_mw(step.first_index))
-             : (has_jump ? unbounded_jump_mw : 0),
+             : (has_jump ? get_prior_sigma_mw(step) : 0),
          is_gradual});
   }
   Result result{fit_levels(equations, jumps, oscillation_), first_step};
@@ -326,7 +342,7 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
     if (steps[first_step + index].has_trip &&
         std::abs(result.fit.jumps_mw[index]) >
             remainder_sigmas * std::sqrt(std::max(learned_variance, 0.0))) {
-      jumps[index].sigma_mw = unbounded_jump_mw;
+      jumps[index].sigma_mw = get_prior_sigma_mw(steps[first_step + index]);
       ++remainder_count;
     }
   }

@@ -15,7 +15,7 @@ struct UnreadLoad {
   std::map<std::size_t, double> bus_mw;
 };
 
-/// The prior of a step's size. No step is larger than the grid.
+/// The prior of a step's size, unless the unmetered generation is larger.
 inline constexpr double unbounded_jump_mw = 1e3;
 
 /// Line losses are computed again once a source's size has changed by this share.
@@ -64,6 +64,7 @@ class BalanceFitter {
 
   struct CachedEquation {
     SampleIndex index = 0;
+    double losses_mw = 0;
     BalanceEquation equation;
   };
 
