@@ -4,6 +4,7 @@
 
 #include "concentrator/estimation/deficit_estimator.hpp"
 #include "concentrator/estimation/network_check.hpp"
+#include "concentrator/estimation/source_location.hpp"
 
 namespace zomara {
 namespace {
@@ -283,7 +284,7 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
   step.is_explained = best.is_explained;
   // A step whose trips have been refuted is the loss of a source, or load, at the bus of its flows.
   if (had_trip && mask == 0 && !best.remainder_zone.empty()) {
-    step.likely_bus = best.remainder_zone.front();
+    step.likely_bus = find_source_bus(context, step, best.remainder_zone);
     step.zone = best.remainder_zone;
   }
   if ((mask != 0 || had_trip) && !best.remainder_zone.empty() &&

@@ -2,6 +2,7 @@
 
 #include "concentrator/estimation/deficit_estimator.hpp"
 #include "concentrator/estimation/network_check.hpp"
+#include "concentrator/estimation/source_location.hpp"
 
 namespace zomara {
 namespace {
@@ -82,21 +83,6 @@ std::vector<std::pair<std::size_t, double>> list_source_shares(const Eigen::Vect
     share /= sum_mw;
   }
   return shares;
-}
-
-/// Line losses hardly depend on where in a few adjacent buses a source is. But buses with no relay
-/// can join most of a grid into one zone, and there the source is where the phase jumps most.
-Eigen::Index find_source_bus(const BalanceHistory& history, const PowerStep& step,
-                             const std::vector<std::size_t>& zone) {
-  constexpr std::size_t max_local_bus_count = 40;
-  Eigen::Index index = 0;
-  if (zone.size() > max_local_bus_count) {
-    const Eigen::VectorXd jumps_rad =
-        std::copysign(1.0, step.size.mean_mw) *
-        compute_phasor_changes(history, step.before_index, step.last_index + 1).imag();
-    jumps_rad(zone).minCoeff(&index);
-  }
-  return static_cast<Eigen::Index>(zone[index]);
 }
 
 }  // namespace
@@ -233,8 +219,8 @@ void DeficitEstimator::locate_step(PowerStep& step, const BusResiduals& residual
       (flow_mw > min_small_flow_share * get_resolution_mw() || size_mw < get_resolution_mw()) &&
       flow_mw < max_flow_share * size_mw &&
       flows_mw.maxCoeff() < max_other_flow_share * (flow_mw + moved_mw - size_mw);
-  const Eigen::Index source_bus =
-      find_source_bus(recorder_.get_history(), step, residuals.list_zone(bus));
+  const auto source_bus = static_cast<Eigen::Index>(
+      find_source_bus(recorder_.get_context(), step, residuals.list_zone(bus)));
   if (flow_mw > min_flow_share / 2 * size_mw) {
     step.likely_bus = source_bus;
   }
