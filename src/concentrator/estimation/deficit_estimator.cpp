@@ -377,6 +377,7 @@ void DeficitEstimator::add_frame(GridFrame frame) {
   check_claims();
   if (!steps_.empty()) {
     PowerStep& step = steps_.back();
+    shorten_trip_step(step);
     const SampleIndex age = newest - step.last_index;
     if (age > 0 && age <= location_count && !step.has_certain_trip && step.kind != Kind::split &&
         step.kind != Kind::unread) {

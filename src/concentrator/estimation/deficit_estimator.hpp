@@ -165,6 +165,7 @@ class DeficitEstimator {
   ClaimResult test_claimed_flow(const TripClaim& claim, const BalanceSample& before) const;
 
   bool extend_trip_step(SampleIndex onset);
+  void shorten_trip_step(PowerStep& step);
   void find_candidates(PowerStep& step, const BusResiduals& residuals);
   SampleIndex find_flow_end(const PowerStep& step) const;
   void assume_trips(PowerStep& step, unsigned mask);

@@ -26,6 +26,82 @@ constexpr int max_review_count = count_samples(1200ms);
 /// holds the export of that bus as flat as the trip only at a lower voltage.
 constexpr double max_trip_dip_pu = 0.2;
 
+/// A jump has left the phasor filter half of its length after this share of it has passed. At most
+/// 0.6% of it is then missing.
+constexpr double min_central_share = 0.4;
+
+/// The zone of nearly every tripped unit draws more than this share of its running model's output.
+constexpr double min_lost_share = 0.8;
+
+/// A unit keeps its Mvar for this long after its meter's last reading.
+constexpr int mvar_retention_count = count_samples(200ms);
+
+// The Mvar that a trip leaves unexplained in a silent zone, as shares of its output. The mean is
+// what the zone's loads and inner lines no longer absorb, and the error is mostly that of R/X.
+constexpr double trip_mvar_share = -0.05;
+constexpr double trip_mvar_error_share = 0.065;
+
+/// The error of the zone's Mvar, as a share of the change of a load's MW or of a model's Mvar.
+constexpr double zone_mvar_error_share = 0.4;
+
+/// The share of the jump of the angles from sample `before` to the newest that sample `index`
+/// holds.
+std::optional<double> measure_jump_share(const BalanceHistory& history, SampleIndex before,
+                                         SampleIndex index) {
+  if (find_by_index(history, before - 1) == nullptr || find_by_index(history, index) == nullptr) {
+    return std::nullopt;
+  }
+  const Eigen::VectorXd swing_rad = compute_phasor_changes(history, before - 1, before).imag();
+  const auto compute_jump_rad = [&](SampleIndex last) -> Eigen::VectorXd {
+    return compute_phasor_changes(history, before, last).imag() -
+           static_cast<double>(last - before) * swing_rad;
+  };
+  const Eigen::VectorXd whole_rad = compute_jump_rad(history.back().index);
+  return whole_rad.dot(compute_jump_rad(index)) / (whole_rad.squaredNorm() + 1e-12);
+}
+
+/// Whether the meter of `unit` has failed with its substation, just after sample `before`.
+bool has_just_fallen_silent(const BalanceContext& context, std::size_t unit, SampleIndex before) {
+  const BalanceHistory& history = context.history;
+  return history.back().is_missing[to_index(context.grid.units[unit].bus)] &&
+         std::any_of(
+             std::ranges::lower_bound(history, before - mvar_retention_count, {},
+                                      &BalanceSample::index),
+             std::ranges::upper_bound(history, before, {}, &BalanceSample::index),
+             [&](const BalanceSample& sample) { return context.units.is_metered(sample, unit); });
+}
+
+/// How far the Mvar that the zones of `evidence.trip_buses` draw until sample `last` are from those
+/// of the trips, in standard errors. A running machine would keep its Mvar, and add to them.
+double measure_mvar_sigmas(const BalanceContext& context, const BusResiduals& residuals,
+                           const TripEvidence& evidence, SampleIndex before, SampleIndex last) {
+  const BalanceSample& start = *find_by_index(context.history, before);
+  const BalanceSample& end = *find_by_index(context.history, last);
+  const auto is_in_zones = [&](std::size_t bus) {
+    return std::ranges::any_of(evidence.trip_buses, [&](std::size_t trip_bus) {
+      return residuals.zones[trip_bus] == residuals.zones[bus];
+    });
+  };
+  double drawn_mvar = 0;
+  double load_change_mw = 0;
+  for (Eigen::Index bus = 0; bus < start.loads_mw.size(); ++bus) {
+    if (is_in_zones(bus)) {
+      drawn_mvar += residuals.drawn_mva[bus].imag();
+      load_change_mw += end.loads_mw[bus] - start.loads_mw[bus];
+    }
+  }
+  double modelled_mvar = 0;
+  for (std::size_t unit = 0; unit < end.units.size(); ++unit) {
+    if (is_in_zones(to_index(context.grid.units[unit].bus)) &&
+        context.units.get_output(end, unit).source > UnitOutput::Source::meter) {
+      modelled_mvar += end.units[unit].model.mvar - start.units[unit].model.mvar;
+    }
+  }
+  return (drawn_mvar - trip_mvar_share * evidence.output_mw) /
+         std::hypot(trip_mvar_error_share * evidence.output_mw,
+                    zone_mvar_error_share * std::hypot(load_change_mw, modelled_mvar));
+}
+
 /// The search exchanges the candidates of one zone in pairs, so its cost is about their number
 /// squared, times the buses. This keeps it near half of the time after which relays decide alone.
 /// It is 4 from 1,300 buses, and restricts no grid of up to 222.
@@ -66,6 +142,33 @@ bool DeficitEstimator::extend_trip_step(SampleIndex onset) {
   }
   steps_.back().last_index = onset + schedule_.jump_count - 2;
   return true;
+}
+
+/// The balance detects about half of all steps in their second sample, which dates their end a
+/// sample late. If the newest sample already holds all of `step`, and the flows allow the trip of a
+/// unit with no meter, that sample becomes the first to test the trip.
+void DeficitEstimator::shorten_trip_step(PowerStep& step) {
+  const BalanceContext context = recorder_.get_context();
+  const SampleIndex newest = get_newest_index();
+  if (step.kind != PowerStep::Kind::unlocated || step.follows_fault || step.has_trip ||
+      step.last_index != newest || step.first_index == newest ||
+      measure_jump_share(context.history, step.before_index, newest - schedule_.jump_count / 2) <
+          min_central_share) {
+    return;
+  }
+  const std::optional<BusResiduals> residuals =
+      compute_residuals(context, step.before_index, newest, newest);
+  const BalanceSample& sample = context.history.back();
+  for (std::uint32_t unit = 0; residuals && unit < sample.units.size(); ++unit) {
+    const double drawn_mw = residuals->get_drawn_mva(grid_->units[unit].bus).real();
+    const double output_mw = sample.units[unit].get_model_mw();
+    if (context.units.may_infer_trip(sample, unit) && context.units.is_online(unit, newest) &&
+        output_mw > get_resolution_mw() && drawn_mw > min_lost_share * output_mw &&
+        drawn_mw == residuals->drawn_mva.real().maxCoeff()) {
+      --step.last_index;
+      return fit_steps();
+    }
+  }
 }
 
 /// A trip lowers the export of its zone by the unit's output, and by what its running model gives
@@ -158,6 +261,14 @@ TripScore DeficitEstimator::score_trips(const PowerStep& step, const ZoneFit& zo
                         .balance_log_likelihood = result_.fit.log_likelihood,
                         .newest_innovation = result_.fit.innovations.back(),
                         .zone_log_likelihood = zone_fit.compute_log_likelihood()};
+  bool has_known_mvar = !step.follows_fault;
+  for (const TrippedUnit& trip : trips_) {
+    if (trip.index == step.first_index) {
+      evidence.trip_buses.push_back(to_index(grid_->units[trip.unit].bus));
+      evidence.output_mw += trip.output.mean_mw;
+      has_known_mvar &= has_just_fallen_silent(context, trip.unit, step.before_index);
+    }
+  }
   const SampleIndex flow_end = find_flow_end(step);
   if (const auto residuals =
           compute_residuals(context, step.before_index, step.last_index + 1, flow_end)) {
@@ -165,11 +276,9 @@ TripScore DeficitEstimator::score_trips(const PowerStep& step, const ZoneFit& zo
         *residuals,
         estimate_flow_errors_mw(context, get_trace(), *residuals, step.before_index, flow_end),
         step.size);
-  }
-  for (const TrippedUnit& trip : trips_) {
-    if (trip.index == step.first_index) {
-      evidence.trip_buses.push_back(to_index(grid_->units[trip.unit].bus));
-      evidence.output_mw += trip.output.mean_mw;
+    if (has_known_mvar && evidence.output_mw > 0) {
+      evidence.mvar_sigmas =
+          measure_mvar_sigmas(context, *residuals, evidence, step.before_index, flow_end);
     }
   }
   return score_evidence(step, evidence, schedule_);

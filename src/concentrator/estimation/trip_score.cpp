@@ -41,6 +41,21 @@ constexpr double min_zone_log_odds = -0.5;
 /// size, about 1 in 150 gets so far, and nine large trips in ten do within four samples.
 constexpr double plain_trip_log_odds = 4;
 
+// A trip at a silent station is certain at its first sample if its Mvar and its size match this
+// well. Fewer faults do than match the size alone for three samples.
+constexpr double exact_mvar_sigmas = 2.2;
+constexpr double exact_size_log_odds = 4;
+
+/// Mvar that are further from those of a trip suggest a fault.
+constexpr double max_mvar_sigmas = 3.2;
+
+/// A meter's wrong Mvar, or the switching of a capacitor with the trip, has these odds against it.
+constexpr double wrong_mvar_log_odds = 10;
+
+/// If a wrong shed would collapse the grid, the zone must give these odds too. Nine such trips in
+/// ten do at their second sample.
+constexpr double critical_zone_log_odds = 0.7;
+
 /// After a fault, a running machine needs this long to swing.
 constexpr int min_fault_age = count_samples(120ms);
 
@@ -66,6 +81,26 @@ double compute_no_trip_log_odds(const PowerStep& step, SampleIndex age, int jump
                                 std::pow(step.size.mean_mw / step.size.sigma_mw, 2) / 2);
 }
 
+/// The age from which the size of a trip suffices. A fault at a silent station would be a second
+/// failure, unless the Mvar show it.
+SampleIndex get_min_size_age(const TripCircumstances& trip, const TripScore& best,
+                             const TripScore& running, int jump_count) {
+  if (!trip.is_station_silent) {
+    return primary_clearing_count;
+  }
+  if (!best.mvar_sigmas) {
+    return jump_count;
+  }
+  if (std::abs(*best.mvar_sigmas) > max_mvar_sigmas ||
+      (trip.load_share > critical_load_share &&
+       best.zone_log_odds - running.zone_log_odds < critical_zone_log_odds)) {
+    return primary_clearing_count;
+  }
+  const bool is_exact = std::abs(*best.mvar_sigmas) < exact_mvar_sigmas &&
+                        best.size_log_odds - running.size_log_odds > exact_size_log_odds;
+  return is_exact ? 1 : jump_count;
+}
+
 }  // namespace
 
 TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
@@ -73,8 +108,10 @@ TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
   TripScore score{.zone_log_odds = evidence.zone_log_likelihood,
                   .size_log_odds = evidence.balance_log_likelihood + evidence.flows.log_likelihood,
                   .output_mw = evidence.output_mw,
-                  .may_hold_onset = std::abs(evidence.newest_innovation) > max_newest_sigmas};
-  score.log_odds = score.size_log_odds + score.zone_log_odds;
+                  .may_hold_onset = std::abs(evidence.newest_innovation) > max_newest_sigmas,
+                  .mvar_sigmas = evidence.mvar_sigmas};
+  score.log_odds = score.size_log_odds + score.zone_log_odds -
+                   std::min(std::pow(evidence.mvar_sigmas.value_or(0), 2) / 2, wrong_mvar_log_odds);
   const std::vector<std::size_t>& zone = evidence.flows.step_zone;
   if (std::ranges::find_first_of(zone, evidence.trip_buses) == zone.end()) {
     score.remainder_zone = zone;
@@ -132,13 +169,11 @@ bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const
     return (is_passive || is_clear) && excludes_inverters && trip.age >= min_fault_age &&
            best.log_odds - running.log_odds > certain_fault_log_odds;
   }
-  // A silent station, or one with other machines, shows little of this one. A fault at a silent
-  // station would be a second failure.
-  const bool has_size =
-      !is_critical && !step.has_fault_dip && best.is_explained &&
-      best.size_log_odds - running.size_log_odds > certain_trip_log_odds &&
-      (zone_log_odds > min_zone_log_odds || step.supply_mw > best.output_mw) &&
-      trip.age >= (trip.is_station_silent ? schedule.jump_count : primary_clearing_count);
+  // A silent station, or one with other machines, shows little of this one.
+  const bool has_size = !is_critical && !step.has_fault_dip && best.is_explained &&
+                        best.size_log_odds - running.size_log_odds > certain_trip_log_odds &&
+                        (zone_log_odds > min_zone_log_odds || step.supply_mw > best.output_mw) &&
+                        trip.age >= get_min_size_age(trip, best, running, schedule.jump_count);
   const bool has_lasted = has_size || trip.age > ShedSchedule::max_fault_count;
   return step.has_pickup && ((is_passive && !step.has_fault_dip) ||
                              (has_lasted && !trip.may_have_cleared && !step.may_be_return));

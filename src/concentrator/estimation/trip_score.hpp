@@ -28,6 +28,9 @@ struct TripEvidence {
   FlowFit flows;
   std::vector<std::size_t> trip_buses;
   double output_mw = 0;
+  /// The Mvar that the trips leave unexplained, in standard errors. It is set only if their meters
+  /// have failed with their substations, and so have shown their Mvar until the step.
+  std::optional<double> mvar_sigmas;
 };
 
 struct TripScore {
@@ -39,6 +42,7 @@ struct TripScore {
   bool has_remainder = false;
   bool is_explained = false;    ///< The trips, and one step elsewhere, account for every flow.
   bool may_hold_onset = false;  ///< The newest sample may be the first of a clearing.
+  std::optional<double> mvar_sigmas;  ///< As in `TripEvidence`.
 };
 
 TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,

@@ -51,6 +51,31 @@ TEST(TripScore, SizeAloneWaitsForPrimaryProtection) {
   EXPECT_FALSE(is_trip_certain(step, {.age = 8}, best, {.zone_log_odds = 1}, schedule));
 }
 
+TEST(TripScore, MvarDecideHowLongATripAtASilentStationWaits) {
+  const auto is_certain = [](SampleIndex age, double mvar_sigmas, double size_log_odds = 6) {
+    return is_trip_certain(
+        {.has_pickup = true}, {.age = age, .is_station_silent = true},
+        {.size_log_odds = size_log_odds, .is_explained = true, .mvar_sigmas = mvar_sigmas}, {},
+        schedule);
+  };
+  EXPECT_TRUE(is_certain(1, -2));
+  EXPECT_FALSE(is_certain(2, -2, 3.5));
+  EXPECT_FALSE(is_certain(2, 3));
+  EXPECT_TRUE(is_certain(3, 3));
+  EXPECT_FALSE(is_certain(7, -4));
+  EXPECT_TRUE(is_certain(8, -4));
+}
+
+TEST(TripScore, LargeTripAtASilentStationNeedsItsZoneToo) {
+  const PowerStep step{.has_pickup = true};
+  const TripCircumstances trip{
+      .age = 3, .is_station_silent = true, .is_hidden = true, .load_share = 0.3};
+  TripScore best{.size_log_odds = 6, .is_explained = true, .mvar_sigmas = 0};
+  EXPECT_FALSE(is_trip_certain(step, trip, best, {}, schedule));
+  best.zone_log_odds = 1;
+  EXPECT_TRUE(is_trip_certain(step, trip, best, {}, schedule));
+}
+
 TEST(TripScore, LargeTripThatItsZoneIsSlowToShowOutlastsAnyFault) {
   const PowerStep step{.has_pickup = true};
   const TripScore best{.zone_log_odds = 5, .size_log_odds = 6, .is_explained = true};
