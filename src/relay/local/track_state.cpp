@@ -5,31 +5,39 @@
 namespace zomara {
 namespace {
 
-constexpr int row_count = TrackState::Vector::RowsAtCompileTime;
+/// The consecutive rows that fill one register, at any alignment. A sanitizer checks them at once,
+/// whereas its checks of single rows keep a loop from being vectorized.
+template <int Size>
+struct RowBlock {
+  using Type [[gnu::vector_size(Size * sizeof(float)), gnu::aligned(alignof(float))]] = float;
+  static constexpr int count = TrackState::Vector::RowsAtCompileTime / Size;
 
-/// A copy that the compiler knows no other pointer to.
-using Column = std::array<float, row_count>;
+  static Type* cast_rows(float* rows) { return reinterpret_cast<Type*>(rows); }
+  static const Type* cast_rows(const float* rows) { return reinterpret_cast<const Type*>(rows); }
+};
 
-/// Each row of a loop in `function` is independent, so the result is the same at every width.
+/// Passes a `RowBlock` to `function`. Rows are independent, so every size gives the same result.
 template <typename Function>
 void run_vectorized(const Function& function) {
   static const bool has_avx2 = simd::get_native_lane_count() >= 8;
-  has_avx2 ? simd::run_vectorized<simd::Float8>(function) : function();
+  has_avx2 ? simd::run_vectorized<simd::Float8>([&] { function(RowBlock<8>()); })
+           : function(RowBlock<4>());
 }
 
 }  // namespace
 
 TrackState::Vector TrackState::compute_covariances(const Vector& loadings) const {
   Vector result;
-  run_vectorized([&] {
-    Column sums{};
-    for (int column = 0; column < index_count; ++column) {
-      const float* values = &covariance_(0, column);
-      for (int row = 0; row < row_count; ++row) {
-        sums[row] += loadings[column] * values[row];
+  run_vectorized([&]<typename Block>(Block) {
+    const typename Block::Type* values = Block::cast_rows(covariance_.data());
+    const float* factors = loadings.data();
+    for (int block = 0; block < Block::count; ++block) {
+      typename Block::Type sums{};
+      for (int column = 0; column < index_count; ++column) {
+        sums += factors[column] * values[column * Block::count + block];
       }
+      Block::cast_rows(result.data())[block] = sums;
     }
-    std::ranges::copy(sums, result.data());
   });
   return result;
 }
@@ -47,14 +55,13 @@ void TrackState::add_unknown(int sum, int term, float factor) {
 
 void TrackState::add_measurement(const Vector& covariances, float error, float precision) {
   mean_ += error * precision * covariances;
-  run_vectorized([&] {
-    Column weights;
-    std::copy_n(covariances.data(), row_count, weights.begin());
+  run_vectorized([&]<typename Block>(Block) {
+    typename Block::Type* values = Block::cast_rows(covariance_.data());
+    const typename Block::Type* weights = Block::cast_rows(covariances.data());
     for (int column = 0; column < index_count; ++column) {
       const float factor = precision * covariances[column];
-      float* values = &covariance_(0, column);
-      for (int row = 0; row < row_count; ++row) {
-        values[row] -= factor * weights[row];
+      for (int block = 0; block < Block::count; ++block) {
+        values[column * Block::count + block] -= factor * weights[block];
       }
     }
   });
