@@ -31,12 +31,16 @@ TrackState::Vector TrackState::compute_covariances(const Vector& loadings) const
   run_vectorized([&]<typename Block>(Block) {
     const typename Block::Type* values = Block::cast_rows(covariance_.data());
     const float* factors = loadings.data();
-    for (int block = 0; block < Block::count; ++block) {
-      typename Block::Type sums{};
-      for (int column = 0; column < index_count; ++column) {
-        sums += factors[column] * values[column * Block::count + block];
+    typename Block::Type sums[Block::count]{};  // std::array would drop the attributes.
+    for (int column = 0; column < index_count; ++column) {
+      const float factor = factors[column];
+#pragma GCC unroll 8
+      for (int block = 0; block < Block::count; ++block) {
+        sums[block] += factor * values[column * Block::count + block];
       }
-      Block::cast_rows(result.data())[block] = sums;
+    }
+    for (int block = 0; block < Block::count; ++block) {
+      Block::cast_rows(result.data())[block] = sums[block];
     }
   });
   return result;
