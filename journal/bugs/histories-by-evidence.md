@@ -32,7 +32,7 @@ An independent tester of this fix found two regressions with five members:
 - The founder kept the boot ids after it had served. A member whose rejoin failed once then waited for the two omitted members for ever. They are now cleared.
 
 **Limit.** After `start-without --accept-data-loss` on a minority, the others may in fact still serve. If everything stops before that minority has rejoined,
-its log wins by its term, with a loss mark (`KnownIssueHistoryRules`).
+its log won by its term. That was later fixed: see [minority-history-wins.md](minority-history-wins.md).
 
 **Why three disks of five cannot decide.** Members 0 and 1 stop, 2, 3 and 4 confirm a write, and disk 2 reverts. Disks 0 to 2 are then the same, bit for bit, as if
 all five had stopped before that write.

@@ -29,6 +29,8 @@ constexpr std::array<std::string_view, 4> content_names{"empty", "bootstrap", "r
 
 constexpr std::string_view established_key = "established_foundings";
 constexpr std::string_view pending_key = "pending_foundings";
+constexpr std::string_view base_term_key = "minority_base_term";
+constexpr std::string_view base_index_key = "minority_base_index";
 constexpr std::string_view checksum_prefix = "checksum = ";
 
 std::string append_checksum(const std::string& text) {
@@ -116,6 +118,11 @@ MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(dire
     state_.restore_id = static_cast<std::uint64_t>(table.get_integer("restore_id", {}, 0));
     if (table.contains(established_key)) {
       state_.history = {read_ids(table, established_key), read_ids(table, pending_key)};
+      if (table.contains(base_term_key)) {
+        state_.history->minority_base = {
+            static_cast<std::uint64_t>(table.get_integer(base_term_key, {})),
+            static_cast<std::uint64_t>(table.get_integer(base_index_key, {}))};
+      }
     }
   } catch (const InputError& error) {
     if (version != format_version) {
@@ -152,6 +159,10 @@ void MemberDisk::save_state(std::int64_t generation, const DiskState& state) {
   if (state.history) {
     text += format_ids(established_key, state.history->established) +
             format_ids(pending_key, state.history->pending);
+    if (const std::optional<LogPosition>& base = state.history->minority_base) {
+      text +=
+          fmt::format("{} = {}\n{} = {}\n", base_term_key, base->term, base_index_key, base->index);
+    }
   }
   write_durable_file(directory_ / state_file_name, append_checksum(text));
   generation_ = generation;

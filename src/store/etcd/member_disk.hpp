@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -22,11 +23,23 @@ std::string_view to_string(DiskContent content);
 /// start without a member. Raft terms do not order the histories that these begin.
 using FoundingIds = std::set<std::uint64_t>;
 
+/// The last entry of a Raft log. The greater of two logs of one history holds every committed
+/// entry.
+struct LogPosition {
+  std::uint64_t term = 0;
+  std::uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
 /// The foundings that a replica continues or has knowingly replaced.
 struct DiskHistory {
   FoundingIds established;
   /// No majority is known to have joined since these, so they have confirmed no write.
   FoundingIds pending;
+  /// If a minority began the newest pending founding: its log before that. The other members may
+  /// have gone on serving, so only this position, and not the founding's term, ranks the log.
+  std::optional<LogPosition> minority_base;
 
   FoundingIds list_all() const {
     FoundingIds ids = established;

@@ -1,10 +1,12 @@
 #include "store/supervisor/history_rules.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include <fmt/format.h>
 
 #include "common/core/ids.hpp"
+#include "store/etcd/endpoints.hpp"
 
 namespace zomara {
 namespace {
@@ -42,6 +44,9 @@ void establish_joined_foundings(ClusterView& view) {
     DiskHistory history = get_history(*member);
     std::ranges::set_intersection(history.pending, joined,
                                   std::inserter(history.established, history.established.end()));
+    if (std::ranges::includes(joined, history.pending)) {
+      history.minority_base.reset();
+    }
     *member->mutable_history() = encode_history(history);
     // A restore that a cluster has used or cancelled must not replace that cluster's writes.
     if (joined.contains(member->restore_id())) {
@@ -53,6 +58,30 @@ void establish_joined_foundings(ClusterView& view) {
       }
     }
   }
+}
+
+/// Returns the end of the part of the log that can hold confirmed writes.
+LogPosition get_log_position(const MemberStatus& member) {
+  return get_history(member).minority_base.value_or(
+      LogPosition{member.last_term(), member.last_index()});
+}
+
+void rank_minority_logs_by_base(ClusterView& view) {
+  for (std::optional<MemberStatus>& member : view.members) {
+    if (member && has_content(*member, DiskContent::replica)) {
+      const LogPosition position = get_log_position(*member);
+      member->set_last_term(position.term);
+      member->set_last_index(position.index);
+    }
+  }
+}
+
+/// True if `voter` is in a minority's founding, and `member` continued the log that it began from.
+bool has_passed_minority_base(const MemberStatus& member, const MemberStatus& voter) {
+  const DiskHistory history = get_history(voter);
+  return history.minority_base && has_content(member, DiskContent::replica) &&
+         get_history(member).established == history.established &&
+         get_log_position(member) > *history.minority_base;
 }
 
 /// An earlier build recorded no id, and dated a restore by a term.
@@ -131,15 +160,34 @@ std::optional<DiskHistory> decode_history(const MemberStatus& member) {
     return std::nullopt;
   }
   const MemberHistory& history = member.history();
-  return DiskHistory{{history.established().begin(), history.established().end()},
-                     {history.pending().begin(), history.pending().end()}};
+  return DiskHistory{
+      {history.established().begin(), history.established().end()},
+      {history.pending().begin(), history.pending().end()},
+      history.has_minority_base_term()
+          ? std::optional(LogPosition{history.minority_base_term(), history.minority_base_index()})
+          : std::nullopt};
 }
 
 MemberHistory encode_history(const DiskHistory& history) {
   MemberHistory message;
   message.mutable_established()->Add(history.established.begin(), history.established.end());
   message.mutable_pending()->Add(history.pending.begin(), history.pending.end());
+  if (history.minority_base) {
+    message.set_minority_base_term(history.minority_base->term);
+    message.set_minority_base_index(history.minority_base->index);
+  }
   return message;
+}
+
+bool has_established_majority(const ClusterView& view, const FoundingIds& ids) {
+  const auto has_established = [&](const std::optional<MemberStatus>& member) {
+    // A member of an earlier build records no history, so its log keeps the founding's term.
+    return member &&
+           (member->has_history() ? std::ranges::includes(get_history(*member).established, ids)
+                                  : member->has_leader());
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(view.members, has_established),
+                                get_majority(view.members.size()));
 }
 
 FoundingIds list_all_foundings(const ClusterView& view) {
@@ -156,7 +204,7 @@ bool holds_other_history(const MemberStatus& member, const MemberStatus& voter) 
 }
 
 bool is_later_than_voter(const MemberStatus& member, const MemberStatus& voter) {
-  if (holds_other_history(member, voter) ||
+  if (holds_other_history(member, voter) || has_passed_minority_base(member, voter) ||
       (member.restore_id() != 0 && !get_history(voter).list_all().contains(member.restore_id()))) {
     return true;
   }
@@ -167,6 +215,7 @@ bool is_later_than_voter(const MemberStatus& member, const MemberStatus& voter) 
 HistorySelection select_history(ClusterView view) {
   discard_restores_of_earlier_builds(view);
   establish_joined_foundings(view);
+  rank_minority_logs_by_base(view);
   HistorySelection selection{.conflict = order_histories(view)};
   if (!selection.conflict.empty() && view.accepts_data_loss) {
     for (std::uint32_t index = 0; index < view.members.size(); ++index) {

@@ -13,6 +13,9 @@ inline constexpr std::uint64_t absent_member_term_step = 1'000'000;
 std::optional<DiskHistory> decode_history(const MemberStatus& member);
 MemberHistory encode_history(const DiskHistory& history);
 
+/// True if a majority of the members has recorded `ids` as established.
+bool has_established_majority(const ClusterView& view, const FoundingIds& ids);
+
 /// Returns every founding that a member has recorded.
 FoundingIds list_all_foundings(const ClusterView& view);
 
@@ -23,7 +26,8 @@ bool holds_other_history(const MemberStatus& member, const MemberStatus& voter);
 bool is_later_than_voter(const MemberStatus& member, const MemberStatus& voter);
 
 struct HistorySelection {
-  /// The log of a replaced history has the last term 0, and a discarded disk is empty.
+  /// The log of a replaced history has the last term 0, one with a `minority_base` ends there, and
+  /// a discarded disk is empty.
   ClusterView view;
   std::string conflict;          ///< Unless it is empty, no history covers the others.
   bool discards_writes = false;  ///< An operator has resolved a conflict against a replica.

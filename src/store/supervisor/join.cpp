@@ -70,6 +70,7 @@ class Join {
       return leader && leader->is_leader();
     });
     const std::optional<DiskHistory> history = decode_history(*leader);
+    member_.awaits_established_majority = history && history->minority_base;
     // A minority confirms nothing, and must not outrank a majority that still serves.
     const auto list = call_leader(etcd::member_list_method);
     const std::size_t voter_count =

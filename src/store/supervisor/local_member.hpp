@@ -92,6 +92,9 @@ struct LocalMember {
   std::optional<ChildProcess> etcd_process;
   bool has_omitted_members = false;             ///< As in `MemberStatus`.
   std::vector<std::uint64_t> witness_boot_ids;  ///< As in `MemberStatus`.
+  /// It votes in a minority's founding, and has not seen a majority establish that. Until then a
+  /// confirmed write could be only on disks that still have a `DiskHistory::minority_base`.
+  bool awaits_established_majority = false;
   std::uint64_t etcd_term = 0;  ///< In the running etcd's last response to `query_etcd_status`.
   bool has_unchecked_values = false;
   /// The running etcd had a checksum for each value up to this revision.

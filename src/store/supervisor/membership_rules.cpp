@@ -275,8 +275,7 @@ DiskHistory plan_history(const ClusterView& view, const MemberStatus& founder) {
     ids.insert(view.founding_id);
   }
   std::erase_if(ids, [&](std::uint64_t id) { return history.established.contains(id); });
-  history.pending = std::move(ids);
-  return history;
+  return {std::move(history.established), std::move(ids)};
 }
 
 StartDecision plan_founding(const ClusterView& current, const HistorySelection& selection,
@@ -286,10 +285,15 @@ StartDecision plan_founding(const ClusterView& current, const HistorySelection& 
   for (const std::optional<MemberStatus>& member : current.members) {
     term = member ? std::max({term, member->term() + 1, member->restore_term()}) : term;
   }
+  const MemberStatus& disk = *view.members[founder];
+  DiskHistory history = plan_history(current, disk);
   if (!view.lost_members.empty()) {
     // The random part keeps apart the terms of founders that cannot see each other.
     term += (has_lost_majority(view) ? absent_member_term_step : majority_term_step) +
             view.founding_id % absent_member_term_step;
+    if (has_lost_majority(view) && count_disks(view, DiskContent::restored) == 0) {
+      history.minority_base = {disk.last_term(), disk.last_index()};
+    }
   }
   return {.action = StartDecision::Action::found,
           .term = term,
@@ -297,7 +301,7 @@ StartDecision plan_founding(const ClusterView& current, const HistorySelection& 
                                has_lost_majority(view) || find_sole_holder(view) ||
                                selection.discards_writes,
           .omits_members = !view.lost_members.empty(),
-          .history = plan_history(current, *view.members[founder])};
+          .history = std::move(history)};
 }
 
 }  // namespace

@@ -193,6 +193,7 @@ void become_voter(LocalMember& member, int& failure_count) {
     return join_cluster(member, decision.leader_index);
   }
   member.has_omitted_members = decision.omits_members;
+  member.awaits_established_majority = decision.history.minority_base.has_value();
   for (const std::optional<MemberStatus>& witness : view.members) {
     if (witness && !(decision.omits_members && decision.accepts_data_loss)) {
       member.witness_boot_ids.push_back(witness->boot_id());

@@ -11,6 +11,7 @@
 #include "common/transport/wait.hpp"
 #include "store/etcd/value_checksum.hpp"
 #include "store/supervisor/early_election.hpp"
+#include "store/supervisor/history_rules.hpp"
 #include "store/supervisor/verification.hpp"
 
 namespace zomara {
@@ -210,11 +211,11 @@ class VoterMonitor {
           std::count_if(list->members().begin(), list->members().end(),
                         [](const etcd::Member& entry) { return !entry.is_learner(); });
       const std::size_t majority = get_majority(member_.supervisors.get_target_count());
-      has_voter_majority_ = voter_count >= majority;
-      has_majority_quorum_ = get_majority(voter_count) >= majority;
-      if (has_voter_majority_) {
+      if (voter_count >= majority) {
         establish_history();
       }
+      has_voter_majority_ = voter_count >= majority && !member_.awaits_established_majority;
+      has_majority_quorum_ = get_majority(voter_count) >= majority;
       member_.network.set_client_port_open(has_voter_majority_ && !is_stalled);
     }
   }
@@ -223,6 +224,10 @@ class VoterMonitor {
     const std::optional<DiskHistory>& history = member_.disk.get_state().history;
     if (history && !history->pending.empty()) {
       member_.save_disk_state(member_.make_replica_state(DiskHistory{history->list_all()}));
+    }
+    if (history && member_.awaits_established_majority) {
+      member_.awaits_established_majority =
+          !has_established_majority(member_.query_supervisors(), history->established);
     }
   }
 

@@ -1,7 +1,6 @@
 #include "store/supervisor/membership_rules.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/core/ids.hpp"
 #include "common/core/random.hpp"
@@ -363,20 +362,61 @@ TEST(HistoryRules, FoundingThatAMemberJoinedOutranksAnyTerm) {
   const ClusterView view{{omitted, joiner, founder}, {}, 4};
   EXPECT_THAT(find_founders(view), ElementsAre(2));
   EXPECT_THAT(decide_start(2, view, view).history,
-              testing::FieldsAre(ElementsAre(1, 3), ElementsAre(2, 4)));
+              testing::FieldsAre(ElementsAre(1, 3), ElementsAre(2, 4), std::nullopt));
 }
 
-TEST(KnownIssueHistoryRules, MajorityThatKeptServingOutranksAMinorityThatNeverServed) {
+/// Returns the status of member 0 after it has founded a cluster alone from `disk`.
+MemberStatus found_alone(const MemberStatus& disk) {
+  const ClusterView view{{disk, std::nullopt, std::nullopt}, {1, 2}, 7, true};
+  const StartDecision decision = decide_start(0, view, view);
+  MemberStatus founder = make_replica(decision.term, disk.last_index() + 1'000);
+  *founder.mutable_history() = encode_history(decision.history);
+  return founder;
+}
+
+TEST(HistoryRules, MajorityThatKeptServingOutranksAMinorityThatNeverServed) {
   const MemberStatus serving = add_history(make_replica(2, 900), {});
-  const MemberStatus minority = add_history(make_replica(1'000'003, 500), {}, {1});
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(find_founders({{minority, serving, serving}}), ElementsAre(1)), "");
+  const MemberStatus minority = found_alone(make_replica(2, 500));
+  for (const MemberStatus& founder : {minority, found_alone(minority)}) {
+    const ClusterView view{{founder, serving, serving}};
+    EXPECT_THAT(find_founders(view), ElementsAre(1));
+    EXPECT_FALSE(decide_start(1, view, view).accepts_data_loss);
+    EXPECT_THAT(find_founders({{founder, empty_disk, make_replica(2, 501)}}), ElementsAre(2));
+  }
+}
+
+TEST(HistoryRules, MinorityThatNeverServedKeepsTheWritesOfItsBase) {
+  const MemberStatus old_disk = add_history(make_replica(2, 499), {});
+  EXPECT_THAT(find_founders({{old_disk, old_disk, found_alone(make_replica(2, 500))}}),
+              ElementsAre(2));
+}
+
+TEST(HistoryRules, MinorityFoundingThatAMajorityJoinedIsRankedByItsWholeLog) {
+  const MemberStatus founder = found_alone(make_replica(2, 500));
+  const MemberStatus joiner = add_history(make_replica(founder.term(), 900), {7});
+  EXPECT_THAT(find_founders({{joiner, make_replica(2, 9'000), founder}}), ElementsAre(2));
+  EXPECT_FALSE(has_established_majority({{joiner, make_replica(2, 9'000), founder}}, {7}));
+  EXPECT_TRUE(has_established_majority({{joiner, std::nullopt, joiner}}, {7}));
+}
+
+TEST(HistoryRules, LaterLogDoesNotJoinAMinorityThatHasNotServed) {
+  const MemberStatus disk = found_alone(make_replica(2, 500));
+  MemberStatus leader = make_voter(true, true, disk.term());
+  leader.set_has_omitted_members(true);
+  *leader.mutable_history() = disk.history();
+  expect_join_through_member_2({{make_replica(2, 500), std::nullopt, leader}});
+  expect_join_through_member_2({{empty_disk, std::nullopt, leader}});
+  ClusterView view{{make_replica(2, 501), std::nullopt, leader}};
+  EXPECT_THAT(decide_start(0, view, view).wait_reason, HasSubstr("start-without 1`"));
+  view.lost_members = {1};
+  EXPECT_TRUE(is_cold_start_pending(view));
 }
 
 TEST(HistoryRules, OrdinaryColdStartAddsNoFounding) {
   const MemberStatus member = add_history(make_replica(5, 20), {1});
   const ClusterView view{{member, member, empty_disk}, {}, 4};
-  EXPECT_THAT(decide_start(0, view, view).history, testing::FieldsAre(ElementsAre(1), IsEmpty()));
+  EXPECT_THAT(decide_start(0, view, view).history,
+              testing::FieldsAre(ElementsAre(1), IsEmpty(), std::nullopt));
 }
 
 TEST(HistoryRules, DivergedHistoriesWaitUntilAnOperatorDiscardsOne) {
