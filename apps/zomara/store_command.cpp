@@ -15,6 +15,7 @@ struct StoreArguments {
   std::string backup_path;
   std::set<std::uint32_t> lost_members;
   bool accepts_data_loss = false;
+  bool is_from_real_devices = false;
 
   NodeConfig load_config() const {
     NodeConfig config = load_node_config(node_path);
@@ -65,8 +66,11 @@ void install_store_command(CLI::App& app, int& exit_code) {
       ->add_flag("--accept-data-loss", arguments->accepts_data_loss,
                  "Confirm that writes after the backup are discarded")
       ->required();
+  restore->add_flag("--from-real-devices", arguments->is_from_real_devices,
+                    "Confirm that an earlier release's backup is not from a simulated plant");
   restore->callback([arguments] {
-    restore_store(arguments->load_config(), arguments->backup_path);
+    restore_store(arguments->load_config(), arguments->backup_path,
+                  arguments->is_from_real_devices);
     fmt::print("Restored. Start every store member; the others will copy this one.\n");
   });
 
@@ -77,7 +81,11 @@ void install_store_command(CLI::App& app, int& exit_code) {
   start->callback([arguments] {
     const NodeConfig config = arguments->load_config();
     start_store_without(config, arguments->lost_members, arguments->accepts_data_loss);
-    fmt::print("The store has a leader. It serves once a majority of the members has joined.\n");
+    fmt::print(
+        "{}\n",
+        wait_for_serving_majority(config, arguments->lost_members)
+            ? "The store is serving."
+            : "The store has a leader. It serves once a majority of the members has joined.");
   });
 }
 

@@ -20,5 +20,11 @@ after `--renew` no identity remains to compare, so it raises the alarm instead.
 **Cost and limits.** Versions are not consecutive across an outage of 5 s. A relay that reconnects after the 67 minutes
 of retained tables reveals nothing.
 
+**Why a rollback can stay silent** (`KnownIssueStoreRollback`). Compare two runs. In one, a tag is confirmed, every coordinator stops before a table has
+carried that command to two relays, and every store disk reverts to just before the tag. In the other, the coordinators stop at that earlier instant. The
+disks are then equal bit for bit, coordinators have none, and the relays hold the same tables, so no rule can alarm in the first run only. The only change
+that separates them is to confirm a command once relays have saved it. That would refuse a do-not-close tag whenever the field network is down, to detect
+a fault of all disks at once, which is beyond the store's budget of a minority.
+
 **Tests.** `StoreRollback.*`, `RecoveryRealTime.RestoreLeavesAMarkAndAnImageOfItsDiskReplacesNothing`,
 `RecoveryRealTime.SingleVoterConfirmsNothing`.

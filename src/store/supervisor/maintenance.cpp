@@ -36,13 +36,15 @@ constexpr Duration transfer_timeout = 30s;
 
 /// Exists in the backups of a deployment with a simulated plant.
 constexpr const char* simulation_mark_key = "zomara/simulated";
+/// Exists in the backups of a deployment with real devices. Earlier builds wrote neither key.
+constexpr const char* devices_mark_key = "zomara/devices";
 
 bool has_peer(const NodeConfig& config, Role role) {
   return std::ranges::any_of(config.peers, [&](const Peer& peer) { return peer.id.role == role; });
 }
 
 /// A snapshot is a member's local state. After this it includes every earlier transaction, and the
-/// mark of a simulation. Returns false if the member does not serve.
+/// mark of its source. Returns false if the member does not serve.
 bool prepare_snapshot(const NodeConfig& config, std::uint32_t member_index) {
   RpcClient members(config, StorePort::client);
   const auto send_request = [&](const StoreRequest& request) {
@@ -50,10 +52,32 @@ bool prepare_snapshot(const NodeConfig& config, std::uint32_t member_index) {
         .call_target(member_index, etcd::txn_method, encode_transaction(request), call_timeout)
         .response;
   };
+  const bool is_simulated = has_peer(config, Role::plant);
+  const char* key = is_simulated ? simulation_mark_key : devices_mark_key;
   // A full store refuses every put, so an existing mark is not written again.
-  const auto response = send_request({.comparisons = {{simulation_mark_key}}});
-  return response && (!has_peer(config, Role::plant) || !response->succeeded() ||
-                      send_request({.puts = {{simulation_mark_key, "1"}}}));
+  const auto response = send_request({.comparisons = {{key}}});
+  if (!response || !response->succeeded() || !(is_simulated || has_peer(config, Role::devices))) {
+    return response.has_value();
+  }
+  // Only a backup of real devices is safe without its mark.
+  return send_request({.puts = {{key, "1"}}}) || !is_simulated;
+}
+
+/// Throws `InputError` unless a backup with `content` may control real devices.
+void check_backup_source(const StoreContent& content, const fs::path& backup_path,
+                         bool is_from_real_devices) {
+  if (content.contains(simulation_mark_key)) {
+    throw InputError(
+        "{}: the backup is from a simulated plant, and this deployment has real devices; its "
+        "arming and its log must not reach them",
+        backup_path.string());
+  }
+  if (!content.contains(devices_mark_key) && !is_from_real_devices) {
+    throw InputError(
+        "{}: the backup does not record whether it is from a simulated plant, whose arming and log "
+        "must not reach real devices; if it is from real devices, add --from-real-devices",
+        backup_path.string());
+  }
 }
 
 void run_etcdctl(const Arguments& command, const Arguments& flags,
@@ -222,7 +246,8 @@ void back_up_store(const NodeConfig& config, const fs::path& backup_path) {
   publish_new_file(temporary_path, backup_path);
 }
 
-void restore_store(const NodeConfig& config, const fs::path& backup_path) {
+void restore_store(const NodeConfig& config, const fs::path& backup_path,
+                   bool is_from_real_devices) {
   const ClusterView view = query_cluster(config);
   for (std::size_t index = 0; index < view.members.size(); ++index) {
     if (view.members[index]) {
@@ -235,12 +260,9 @@ void restore_store(const NodeConfig& config, const fs::path& backup_path) {
   run_etcdctl({"snapshot", "restore", fs::absolute(backup_path)},
               make_identity_flags(config.self.id.index, directory));
   try {
-    if (replay_replica(directory).content.contains(simulation_mark_key) &&
-        has_peer(config, Role::devices)) {
-      throw InputError(
-          "{}: the backup is from a simulated plant, and this deployment has real devices; its "
-          "arming and its log must not reach them",
-          backup_path.string());
+    const ReplayedReplica replica = replay_replica(directory);
+    if (has_peer(config, Role::devices)) {
+      check_backup_source(replica.content, backup_path, is_from_real_devices);
     }
   } catch (const DamagedData& error) {
     throw InputError("{}: {}", backup_path.string(), error.what());
@@ -279,6 +301,30 @@ void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>
   }
   throw InputError("the store has no leader after {} s:\n{}", to_seconds(start_timeout),
                    describe_cluster(view));
+}
+
+bool wait_for_serving_majority(const NodeConfig& config,
+                               const std::set<std::uint32_t>& lost_members, Duration timeout) {
+  RpcClient supervisors(config, StorePort::supervisor);
+  for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(100ms)) {
+    const ClusterView view{supervisors.call_all_targets(member_status_method, {}, call_timeout)};
+    if (has_serving_majority(view)) {
+      return true;
+    }
+    std::size_t remaining_count = 0;
+    for (std::uint32_t index = 0; index < view.members.size(); ++index) {
+      remaining_count += view.members[index] || !lost_members.contains(index) ? 1 : 0;
+    }
+    if (remaining_count < get_majority(view.members.size())) {
+      return false;
+    }
+    if (Clock::now() > deadline) {
+      throw InputError(
+          "the store does not serve after {} s, because too few members have joined; see their "
+          "logs, and check that each disk has space for a second copy of the data:\n{}",
+          to_seconds(timeout), describe_cluster(view));
+    }
+  }
 }
 
 }  // namespace zomara

@@ -489,12 +489,17 @@ TEST_F(RecoveryRealTime, BackupOfASimulationIsRefusedWithRealDevices) {
   real.peers.push_back({.id = {Role::devices, 0}});
   simulated.peers.push_back({.id = {Role::plant, 0}});
   start_cluster();
+  back_up_store(cluster.get_config(0), directory / "unmarked.db");  // As by an earlier build.
   back_up_store(real, directory / "real.db");
   back_up_store(simulated, directory / "simulated.db");
   cluster.kill_all_members();
   EXPECT_INPUT_ERROR(restore_store(real, directory / "simulated.db"), "from a simulated plant");
+  EXPECT_INPUT_ERROR(restore_store(real, directory / "simulated.db", true), "has real devices");
+  EXPECT_INPUT_ERROR(restore_store(real, directory / "unmarked.db"), "add --from-real-devices");
   EXPECT_EQ(MemberDisk(real.data_directory).get_content(), DiskContent::replica);
   EXPECT_NO_THROW(restore_store(real, directory / "real.db"));
+  EXPECT_NO_THROW(restore_store(real, directory / "unmarked.db", true));
+  EXPECT_NO_THROW(restore_store(simulated, directory / "unmarked.db"));
   EXPECT_NO_THROW(restore_store(simulated, directory / "simulated.db"));
 }
 
