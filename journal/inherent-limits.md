@@ -8,7 +8,7 @@ every node and need different actions.
 | A cold start waits for every store member | Disks A (old image) and B (which missed a write that A and C confirmed) equal those of a history without that write. Only C tells them apart |
 | Restore is refused if every open feeder's relay or breaker has failed | No other device can close the breaker. Accepting would promise a closing |
 | A breaker is unknown while no relay of its substation can write | Showing it open reports an opening that is not durable; showing it closed is false |
-| A relay that dies before its write loses an opening's cause | Neighbours see the same contacts as for a crew's opening. A write before the command would put a disk on the trip path |
+| A host that loses power before a relay's write loses that opening's cause | Neighbours see the same contacts as for a crew's opening. A write before the command would put a disk on the trip path |
 | Without `counter_point`, an opening that is reclosed while unread is not logged | Every reading equals that of a breaker that stayed closed |
 | A view trails a lost substation by 1.5 s; a block takes up to 35 s | A silent relay may be slow or cut off. One that is cut off must keep using its table for 25 s |
 | A cut-off coordinator accepts a revoked token until `apply` runs there | No message reaches it. Views must not depend on the store |
@@ -17,9 +17,7 @@ every node and need different actions.
 | An order outlives an abort by 0.5 s | A datagram cannot be recalled. The time is its expiry |
 | C37.118 and Modbus are unauthenticated | The devices' protocols have no authentication |
 
-Two are choices, and lose no opening. A relay keeps the details of 256 unacknowledged openings a breaker, and logs older
-ones without them. Reaching that takes 256 closings with no commit, and Zomara closes nothing while the log is
-incomplete. A finite store needs some capacity; see [full-audit-refusals.md](bugs/full-audit-refusals.md).
+One is a choice, and loses no opening. A finite store needs some capacity; see [full-audit-refusals.md](bugs/full-audit-refusals.md).
 
 ## Device histories that give the same inputs
 

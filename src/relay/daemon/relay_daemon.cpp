@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/bus/layout.hpp"
 #include "common/bus/node_clock.hpp"
 #include "common/bus/relay_network.hpp"
 #include "common/bus/station_bus.hpp"
@@ -21,6 +22,7 @@
 #include "relay/daemon/resident_memory.hpp"
 #include "relay/daemon/settings_copy.hpp"
 #include "relay/decision/connection_supervision.hpp"
+#include "relay/log/command_tracker.hpp"
 #include "relay/log/disk_writer.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
@@ -87,6 +89,16 @@ std::uint32_t get_batch_phase(const NodeConfig& config) {
   return to_index(config.substation_feeders.front()) + find_breaker_index(config) / 2;
 }
 
+/// The previous process may have ended between a trip and its record.
+DiskContents add_last_command(const NodeConfig& config, DiskContents contents) {
+  const std::optional<PackedCommand> packed =
+      map_bus_layout(config.runtime_directory)->read_command(FeederId{config.self.id.index});
+  if (const auto command = packed ? unpack_command(*packed) : std::nullopt) {
+    add_inherited_trip(*command, contents);
+  }
+  return contents;
+}
+
 class RelayDaemon {
  public:
   RelayDaemon(const NodeConfig& config, const HostClock& clock, BaselineFactory make_baseline)
@@ -98,7 +110,8 @@ class RelayDaemon {
         settings_copy_(config.runtime_directory, FeederId{config.self.id.index}),
         relay_(make_relay_config(config), make_relay_services(config, make_baseline),
                to_relay_boot_id(to_index(generate_boot_id())),
-               settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout))) {
+               add_last_command(
+                   config, settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout)))) {
     if (config.options.has_backup_trip()) {
       station_bus_.emplace(
           map_station_bus(config.runtime_directory, config.substation_feeders.front()),

@@ -43,8 +43,7 @@ void BreakerLog::add_record(MonotonicTime now, wire::LogRecord record) {
   if (record.cause() != wire::CAUSE_UNKNOWN) {
     last_record_ = std::make_unique<wire::LogRecord>(record);
   }
-  if (count <= committed_count_ ||
-      (count - committed_count_ > recovery_window && entries_.size() >= max_entry_count)) {
+  if (has_record(count) || (count - committed_count_ > recovery_window && is_full())) {
     return;
   }
   record.set_feeder(to_index(feeder_));
@@ -79,8 +78,38 @@ wire::OpeningCause BreakerLog::get_cause(std::uint32_t operation_count) const {
   if (last_record_ && last_record_->operation_count() == operation_count) {
     return last_record_->cause();
   }
-  const auto item = entries_.find(operation_count);
-  return item == entries_.end() ? wire::CAUSE_UNKNOWN : item->second.record.cause();
+  const Entry* entry = find_entry(operation_count);
+  return entry == nullptr ? wire::CAUSE_UNKNOWN : entry->record.cause();
+}
+
+const BreakerLog::Entry* BreakerLog::find_entry(std::uint32_t operation_count) const {
+  for (const auto* entries : {&entries_, &backlog_}) {
+    if (const auto item = entries->find(operation_count); item != entries->end()) {
+      return &item->second;
+    }
+  }
+  return nullptr;
+}
+
+bool BreakerLog::is_full() const {
+  // An entry leaves for the backlog only once it is synced.
+  return feeder_ == reporter_
+             ? entries_.size() >= 2 * max_entry_count || backlog_.size() >= max_backlog_count
+             : entries_.size() >= max_entry_count;
+}
+
+void BreakerLog::rebalance_backlog() {
+  while (!backlog_.empty() && (entries_.size() < max_entry_count ||
+                               backlog_.begin()->first - committed_count_ <= recovery_window)) {
+    entries_.insert(backlog_.extract(backlog_.begin()));
+  }
+  if (entries_.size() > max_entry_count) {
+    for (auto item = std::next(entries_.begin(), max_entry_count); item != entries_.end();) {
+      if (const auto current = item++; current->second.stage == Stage::synced) {
+        backlog_.insert(entries_.extract(current));
+      }
+    }
+  }
 }
 
 void BreakerLog::set_operation_count(MonotonicTime now, std::uint32_t operation_count) {
@@ -115,6 +144,9 @@ void BreakerLog::advance_entries(MonotonicTime now, bool starts_write, DiskWrite
     if (entry.stage == Stage::writing && !writer.is_pending(get_record_key(count))) {
       entry.stage = Stage::synced;
     }
+  }
+  rebalance_backlog();
+  for (auto& [count, entry] : entries_) {
     if (entry.stage == Stage::synced && now >= entry.due_time) {
       records.push_back(&entry.record);
       entry.due_time = now + entry.resend_interval;
@@ -158,13 +190,12 @@ void BreakerLog::handle_acknowledgement(MonotonicTime now, const wire::LogKey& k
 }
 
 bool BreakerLog::is_synced() const {
-  std::uint32_t synced_count = committed_count_;
-  for (const auto& [count, entry] : entries_) {
-    if (count == synced_count + 1 && entry.stage >= Stage::synced) {
-      synced_count = count;
-    }
-  }
-  return synced_count >= operation_count_;
+  const auto synced_count =
+      std::count_if(entries_.begin(), entries_.upper_bound(operation_count_),
+                    [](const auto& item) { return item.second.stage >= Stage::synced; });
+  const std::size_t backlog_count =
+      backlog_.size() - std::distance(backlog_.upper_bound(operation_count_), backlog_.end());
+  return committed_count_ + backlog_count + synced_count >= operation_count_;
 }
 
 bool BreakerLog::has_active_record() const {

@@ -19,8 +19,11 @@ class BreakerLog {
  public:
   /// Counts found by comparison are logged this many at a time.
   static constexpr std::uint32_t recovery_window = 16;
-  /// Further openings lose their details, but the counter still recovers them.
+  /// At most this many records are resent. The later ones of the relay's own breaker wait, on disk,
+  /// in a backlog. A neighbour's later records are dropped, and the counter recovers them.
   static constexpr std::size_t max_entry_count = 256;
+  /// It exceeds the 10,000 operations for which a breaker of extended endurance is rated.
+  static constexpr std::size_t max_backlog_count = 16'384;
 
   static constexpr Duration first_resend_interval = 100ms;
   static constexpr Duration max_resend_interval = 800ms;
@@ -43,6 +46,11 @@ class BreakerLog {
   /// Adds the held records, with `count_offset` added to each count. Returns false if it had none.
   bool release_records(MonotonicTime now, std::uint32_t count_offset);
 
+  /// True if the record of `operation_count` is committed, or has been added.
+  bool has_record(std::uint32_t operation_count) const {
+    return operation_count <= committed_count_ || find_entry(operation_count) != nullptr;
+  }
+
   /// Returns the cause that this relay recorded for `operation_count`, in memory or on disk.
   wire::OpeningCause get_cause(std::uint32_t operation_count) const;
 
@@ -64,7 +72,7 @@ class BreakerLog {
   /// True while a record is being written, or is in its first few transmissions.
   bool has_active_record() const;
 
-  bool has_entries() const { return !entries_.empty(); }
+  bool has_entries() const { return !entries_.empty() || !backlog_.empty(); }
 
  private:
   enum class Stage : std::uint8_t { waiting, writing, synced, committed };
@@ -75,6 +83,11 @@ class BreakerLog {
     MonotonicTime due_time = MonotonicTime::min();  ///< Of the write or the next transmission.
     Duration resend_interval = first_resend_interval;
   };
+
+  const Entry* find_entry(std::uint32_t operation_count) const;
+  bool is_full() const;
+  /// Keeps the oldest records in `entries_`, so that the work for each sample stays bounded.
+  void rebalance_backlog();
 
   std::string get_record_prefix() const;
   std::string get_record_key(std::uint32_t operation_count) const;
@@ -91,6 +104,7 @@ class BreakerLog {
   std::uint32_t operation_count_ = 0;
   std::uint32_t committed_count_ = 0;       ///< The store holds every count up to this one.
   std::map<std::uint32_t, Entry> entries_;  ///< By operation count, above `committed_count_`.
+  std::map<std::uint32_t, Entry> backlog_;  ///< Synced entries that are not sent yet.
 };
 
 }  // namespace zomara

@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "common/protocol/log_limits.hpp"
+#include "relay/log/disk_writer.hpp"
 
 namespace zomara {
 namespace {
+
+constexpr const char* inherited_trip_key = "inherited_trip";
 
 constexpr Duration max_command_lifetime = 1s;
 /// Two samples. A breaker that a later repeat opened could already have been replaced.
@@ -35,6 +38,27 @@ wire::LogRecord describe_trip(GridTime command_time, const TripDecision& decisio
     *record.mutable_reason() = decision.reason;
   }
   return record;
+}
+
+void add_inherited_trip(const BreakerCommand& command, DiskContents& contents) {
+  if (command.operation == BreakerOperation::open) {
+    // It has no command time, so the record of a neighbour's later backup trip outranks it.
+    wire::LogRecord record;
+    record.set_operation_count(command.operation_count + 1);
+    record.set_cause(to_cause(command.mode));
+    record.set_table_version(to_index(command.table_version));
+    if (contents.empty()) {
+      contents[disk_format_key] = std::to_string(disk_format_version);
+    }
+    contents[inherited_trip_key] = record.SerializeAsString();
+  }
+}
+
+wire::LogRecord read_inherited_trip(const DiskContents& contents) {
+  wire::LogRecord record;
+  const auto item = contents.find(inherited_trip_key);
+  return item != contents.end() && record.ParseFromString(item->second) ? record
+                                                                        : wire::LogRecord();
 }
 
 void CommandTracker::add_command(GridTime now, const TripDecision& decision) {

@@ -5,11 +5,20 @@
 #include "common/core/process_bus.hpp"
 #include "common/protocol/field.pb.h"
 #include "relay/decision/trip_control.hpp"
+#include "relay/log/disk.hpp"
 
 namespace zomara {
 
 /// Returns the fields of a log record that follow from `decision`.
 wire::LogRecord describe_trip(GridTime command_time, const TripDecision& decision);
+
+/// The process bus keeps a relay's last command after its process has ended. Adds that `command`,
+/// if it is a trip, to the `contents` with which the next process starts. It is never written.
+void add_inherited_trip(const BreakerCommand& command, DiskContents& contents);
+
+/// Returns the record of the opening that the command of `add_inherited_trip` would have caused.
+/// Without one, its operation count is 0.
+wire::LogRecord read_inherited_trip(const DiskContents& contents);
 
 /// Matches a relay's commands with the movements of its breaker. That gives each opening its
 /// cause, and detects a stuck breaker.

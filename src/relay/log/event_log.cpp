@@ -24,7 +24,9 @@ Duration get_write_delay(std::size_t distance) {
 RelayEventLog::RelayEventLog(const std::vector<FeederId>& substation_feeders,
                              std::uint32_t breaker_index, const DiskContents& disk,
                              DiskWriter& writer)
-    : breaker_index_(breaker_index), timer_(substation_feeders.size()) {
+    : breaker_index_(breaker_index),
+      timer_(substation_feeders.size()),
+      inherited_trip_(read_inherited_trip(disk)) {
   const std::size_t count = substation_feeders.size();
   logs_.reserve(2 * count);
   for (const BreakerOperation operation : {BreakerOperation::open, BreakerOperation::close}) {
@@ -75,6 +77,14 @@ bool RelayEventLog::release_records(MonotonicTime now, std::size_t index, const 
   return (had_openings || had_closings) && offset > 0;
 }
 
+bool RelayEventLog::is_opened_by_inherited_trip(const Sample& sample) const {
+  const std::uint64_t doubtful_breakers =
+      sample.unexplained_openings | (sample.unknown_breakers & sample.unsaved_counters);
+  return (doubtful_breakers >> breaker_index_ & 1) == 0 &&
+         sample.breakers[breaker_index_].operation_count == inherited_trip_.operation_count() &&
+         !logs_[breaker_index_].has_record(inherited_trip_.operation_count());
+}
+
 void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
                                      const CommandTracker& commands, double load_mw,
                                      const BackupCommandTracker* backup_commands) {
@@ -89,6 +99,9 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
     for (std::size_t index = 0; index < logs_.size(); ++index) {
       logs_[index].set_counter_saved((unsaved_counters_ >> index % states_.size() & 1) == 0);
     }
+  }
+  if (is_first_sample && is_opened_by_inherited_trip(sample)) {
+    add_record(now, breaker_index_, inherited_trip_);
   }
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const BreakerState& state = sample.breakers[index];
@@ -106,6 +119,10 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
       const bool is_explained = (sample.unexplained_openings >> index & 1) == 0;
       if (index == breaker_index_) {
         record = commands.describe_opening(previous_count, is_explained);
+        if (record.cause() == wire::CAUSE_UNKNOWN && !was_unconfirmed &&
+            is_opened_by_inherited_trip(sample)) {
+          record = inherited_trip_;
+        }
         // A neighbour's record has the cause of its command. A gateway with an empty disk shows
         // count 0 until it has read the breaker, so its first opening can be an old one.
         if (record.cause() == wire::CAUSE_EXTERNAL &&

@@ -59,6 +59,8 @@ class RelayEventLog {
   /// Holds `record` while its breaker is unknown and unsaved: a gateway with an old or empty disk
   /// may yet correct the count.
   void add_record(MonotonicTime now, std::size_t log_index, wire::LogRecord record);
+  /// True if `inherited_trip_` caused the newest opening of the relay's own breaker in `sample`.
+  bool is_opened_by_inherited_trip(const Sample& sample) const;
   /// The logs of openings, by breaker index.
   std::span<const BreakerLog> get_opening_logs() const { return {logs_.data(), logs_.size() / 2}; }
 
@@ -66,6 +68,7 @@ class RelayEventLog {
   bool has_entries_ = true;
   GridTime read_time_;
   MovementTimer timer_;
+  wire::LogRecord inherited_trip_;
   std::uint64_t unsaved_counters_ = 0;
   std::uint64_t unknown_breakers_ = 0;
   std::vector<BreakerState> states_;  ///< By breaker index; empty before the first sample.

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "relay/log/breaker_log.hpp"
+#include "relay/log/command_tracker.hpp"
 #include "relay/node/relay_fixture.hpp"
 #include "support/input_error.hpp"
 
@@ -234,37 +235,90 @@ TEST_F(EventLogTest, ReplacesCorruptRecord) {
   EXPECT_EQ(commit_records(1s).size(), 1);
 }
 
-using KnownIssueEventLog = EventLogTest;
+class InheritedTripTest : public EventLogTest {
+ protected:
+  InheritedTripTest() {
+    run_until_trip();
+    add_inherited_trip(commands.back(), disk);
+  }
 
-TEST_F(KnownIssueEventLog, OpeningKeepsItsCauseIfItsRelayDiesBeforeTheWrite) {
-  run_until_trip();
+  wire::OpeningCause get_logged_cause() {
+    run_for(100ms);
+    return list_sent_records().at(0).cause();
+  }
+};
+
+TEST_F(InheritedTripTest, OpeningKeepsItsCauseIfItsRelayDiesBeforeTheWrite) {
   disk_mode = DiskMode::stalled;
   open_breaker(own_index);
   run_for(sample_period);
   disk_mode = DiskMode::working;
+  restart_relay();
+  EXPECT_EQ(get_logged_cause(), wire::CAUSE_FALLBACK);
+}
+
+TEST_F(InheritedTripTest, OpeningKeepsItsCauseIfItsRelayRestartsBeforeTheContactsPart) {
+  restart_relay();
+  run_for(sample_period);
+  open_breaker(own_index);
+  EXPECT_EQ(get_logged_cause(), wire::CAUSE_FALLBACK);
+}
+
+TEST_F(InheritedTripTest, ClaimsNoUnexplainedOpening) {
+  open_breaker(own_index);
+  unexplained_openings = 1U << own_index;
+  restart_relay();
+  EXPECT_EQ(get_logged_cause(), wire::CAUSE_UNKNOWN);
+}
+
+TEST_F(InheritedTripTest, ClaimsNoLaterOpening) {
+  open_breaker(own_index);
+  open_breaker(own_index);
+  restart_relay();
+  run_for(100ms);
+  ASSERT_FALSE(list_sent_records().empty());
+  for (const wire::LogRecord& record : list_sent_records()) {
+    EXPECT_EQ(record.cause(), wire::CAUSE_UNKNOWN);
+  }
+}
+
+using KnownIssueEventLog = EventLogTest;
+
+// A restart of the host also erases the process bus, so the relay inherits no trip.
+TEST_F(KnownIssueEventLog, OpeningKeepsItsCauseIfItsHostLosesPowerBeforeTheWrite) {
+  run_until_trip();
+  open_breaker(own_index);
   restart_relay();
   run_for(100ms);
   const wire::LogRecord record = list_sent_records().at(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.cause(), wire::CAUSE_FALLBACK), "");
 }
 
-TEST_F(KnownIssueEventLog, EveryUnacknowledgedOpeningKeepsItsTime) {
-  const std::uint32_t opening_count = BreakerLog::max_entry_count + 1;
+TEST_F(EventLogTest, EveryUnacknowledgedOpeningKeepsItsTime) {
+  constexpr std::uint32_t opening_count = 3 * BreakerLog::max_entry_count;
   for (std::uint32_t index = 0; index < opening_count; ++index) {
     open_breaker(own_index);
     run_for(sample_period);
     messages.clear();
   }
-  std::optional<wire::LogRecord> newest;
-  for (int round = 0; round < 5 && !newest; ++round) {
+  restart_relay();
+  run_for(1s);
+  EXPECT_TRUE(has_reported_opening(own_index));
+  std::set<std::uint32_t> timed_counts;
+  for (int round = 0; round < 8; ++round) {
+    messages.clear();
     run_for(BreakerLog::max_resend_interval);
     for (const wire::LogRecord& record : list_sent_records()) {
+      EXPECT_LE(record.operation_count(), (round + 1) * BreakerLog::max_entry_count);
       acknowledge_record(record);
-      newest = record.operation_count() == opening_count ? record : newest;
+      if (record.has_opened_ns()) {
+        timed_counts.insert(record.operation_count());
+      }
     }
   }
-  ASSERT_TRUE(newest);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(newest->has_opened_ns()), "");
+  EXPECT_EQ(timed_counts.size(), opening_count);
+  run_for(BreakerLog::max_cleanup_delay);
+  EXPECT_EQ(count_stored_records(), 0);
 }
 
 TEST_F(EventLogTest, RefusesUnknownDiskFormat) {
