@@ -5,6 +5,7 @@
 #include "common/protocol/log_limits.hpp"
 #include "common/protocol/routing.hpp"
 #include "coordinator/node/capacity.hpp"
+#include "coordinator/node/setting_changes.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/held_openings.hpp"
 #include "coordinator/tables/ranking.hpp"
@@ -47,19 +48,36 @@ stored::PinnedTable make_pinned_table(const TableArchive& tables, const stored::
   return pinned;
 }
 
+/// Returns the price to store with `opening`. A record can arrive long after its opening, and the
+/// first that dates the opening sets the price.
+std::optional<double> find_opening_price(const CommittedState& state, const LogEntry& opening) {
+  const auto is_dated = [](const wire::LogRecord& record) {
+    return record.has_opened_ns() || record.has_command_ns();
+  };
+  const FeederId feeder{opening.record.feeder()};
+  const LogEntry* logged = state.log.find_entry(feeder, opening.record.operation_count());
+  if (logged != nullptr && (is_dated(logged->record) || !is_dated(opening.record))) {
+    return std::nullopt;
+  }
+  if (const auto price =
+          find_replaced_price(state.audit, feeder, opening.estimate_opening_time())) {
+    return price;
+  }
+  const stored::FeederSettings& overrides = get_overrides(state.settings, feeder);
+  return overrides.has_continuity_price() ? std::optional(overrides.continuity_price())
+                                          : std::nullopt;
+}
+
 /// The switching state keeps an opening's order until the log has the cause of that opening.
-void add_accounting_fields(const Observations& node, wire::LogRecord& record) {
+void add_accounting_fields(const Observations& node, GridTime now, wire::LogRecord& record) {
   const FeederId feeder{record.feeder()};
   record.set_is_rotating_outage(record.cause() == wire::CAUSE_OPERATOR &&
                                 is_ordered_only_by(node.switching.rotating_outage(), feeder,
                                                    record.operation_count(),
                                                    node.switching.orders()));
-  const stored::FeederSettings& overrides = get_overrides(node.get_state().settings, feeder);
-  if (overrides.has_continuity_price() &&
-      node.get_state().log.find_entry(feeder, record.operation_count()) == nullptr) {
-    record.set_continuity_price(overrides.continuity_price());
-  } else {
-    record.clear_continuity_price();
+  record.clear_continuity_price();
+  if (const std::optional<double> price = find_opening_price(node.get_state(), {record, now})) {
+    record.set_continuity_price(*price);
   }
   record.clear_tabled_load_mw();
   if (record.has_opened_ns() && !record.has_load_mw()) {
@@ -148,7 +166,7 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
     }
     wire::LogRecord& record = *records.add_records() = pending.record;
     if (!logs_closings()) {
-      add_accounting_fields(node_, record);
+      add_accounting_fields(node_, now.grid, record);
       versions_to_pin_.insert(
           get_version_to_pin(node_.get_state().tables, {pending.record, now.grid}));
     }

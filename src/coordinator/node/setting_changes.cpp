@@ -1,5 +1,7 @@
 #include "coordinator/node/setting_changes.hpp"
 
+#include <algorithm>
+#include <charconv>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -13,6 +15,8 @@
 
 namespace zomara {
 namespace {
+
+constexpr const char* price_setting = "continuity_price";
 
 using Values = std::map<std::string, std::string>;
 
@@ -46,7 +50,7 @@ struct FeederValues {
 
   Values format_values() const {
     return {
-        {"continuity_price", fmt::to_string(continuity_price)},
+        {price_setting, fmt::to_string(continuity_price)},
         {"is_protected", fmt::to_string(is_protected)},
         {"inhibited_until", inhibited_until == GridTime() ? "none" : format_utc(inhibited_until)},
         {"is_shadowed", fmt::to_string(is_shadowed)}};
@@ -92,6 +96,25 @@ void record_setting_changes(const Grid& grid, const SystemOptions& options,
         key;
     change.mutable_feeders()->Assign(feeders.begin(), feeders.end());
   }
+}
+
+std::optional<double> find_replaced_price(const std::deque<stored::AuditEntry>& audit,
+                                          FeederId feeder, GridTime time) {
+  std::optional<double> price;
+  for (auto entry = audit.rbegin(); entry != audit.rend(); ++entry) {
+    // A restore's entry has the time of its request, and is stored with its outcome.
+    if (to_grid_time(entry->time_ns()) <= time && entry->kind() != stored::COMMAND_RESTORE) {
+      break;
+    }
+    for (const stored::ValueChange& change : entry->changes()) {
+      if (change.setting() == price_setting &&
+          std::ranges::binary_search(change.feeders(), to_index(feeder))) {
+        const std::string& text = change.old_value();
+        std::from_chars(text.data(), text.data() + text.size(), price.emplace());
+      }
+    }
+  }
+  return price;
 }
 
 }  // namespace zomara

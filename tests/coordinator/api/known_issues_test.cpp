@@ -18,18 +18,6 @@ TEST_F(KnownIssueApi, LaggingFollowerServesAlarmsWithNoStoreAlarm) {
   EXPECT_EQ(wait_for_response(start_request(make_read("/tags"), follower)).status, 503);
 }
 
-/// F003 had the price 0 at its opening, so its compensation should be 0.
-TEST_F(KnownIssueApi, LateRecordIsCompensatedAtALaterPrice) {
-  const GridTime opening_time = now.grid;
-  advance_time(20s);
-  send_command("/settings", {{"feeders", {"F003"}}, {"continuity_price", 1'000}});
-  open_breaker(FeederId{2}, wire::CAUSE_FALLBACK).set_opened_ns(to_nanoseconds(opening_time));
-  advance_time(1s);
-  const Json total = read_json("/outages")["total"];
-  const double hours = to_seconds(now.grid - opening_time) / 3600;
-  EXPECT_NEAR(total["compensation"], 1'000 * 2.14 * hours, 0.1);
-}
-
 /// The protected feeder should stay closed.
 TEST_F(KnownIssueApi, WhatIfOfADispatchOpensAProtectedFeeder) {
   const auto list_opened_feeders = [&] {

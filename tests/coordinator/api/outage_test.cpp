@@ -87,6 +87,34 @@ TEST_F(OutageAccounting, OpenFeederCountsUntilNowAtThePriceOfItsOpening) {
   EXPECT_TRUE(read_json("/table?search=F002")["items"][0]["off_since_s"].is_null());
 }
 
+TEST_F(OutageAccounting, LateRecordIsCompensatedAtThePriceOfItsOpening) {
+  const auto set_price = [&](double price) {
+    send_command("/settings", {{"feeders", {"F001", "F003"}}, {"continuity_price", price}});
+    advance_time(20s);
+  };
+  const GridTime first_time = now.grid - 1s;
+  set_price(10);
+  const GridTime second_time = now.grid - 1s;
+  set_price(100);
+  set_price(1'000);
+  open_breaker(FeederId{2}, wire::CAUSE_FALLBACK).set_opened_ns(to_nanoseconds(first_time));
+  EXPECT_EQ(read_report()["total"]["compensation"], 0);
+
+  // A neighbour logs this opening first, without a time.
+  wire::Message message;
+  wire::LogRecord& record = *message.mutable_log_append()->add_records() =
+      open_breaker(FeederId{0}, wire::CAUSE_UNKNOWN);
+  advance_time(1s);
+  record.set_cause(wire::CAUSE_FALLBACK);
+  record.set_opened_ns(to_nanoseconds(second_time));
+  record.set_load_mw(1);
+  send_message(Role::concentrator, message);
+  const Json report = read_report();
+  const double hours =
+      (report["until_s"].get<double>() - to_seconds(second_time.time_since_epoch())) / 3600;
+  EXPECT_NEAR(report["total"]["compensation"], 10 * hours, 1e-3);
+}
+
 TEST_F(OutageAccounting, LostTimeIsMissingAndAddsNoMinutes) {
   open_breaker(FeederId{0}, wire::CAUSE_UNKNOWN);
   open_breaker(FeederId{1});
