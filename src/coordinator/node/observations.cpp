@@ -428,7 +428,8 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.max_telemetry_age = units.get_max_age();
   for (GridIsland& island : context.islands.islands) {
     for (const UnitId unit : island.units) {
-      if (unit_starts_.is_starting(unit)) {
+      // The output of an island's only unit follows the load.
+      if (unit_starts_.is_starting(unit) && island.units.size() > 1) {
         island.starting_headroom_mw += std::max(
             (*config.grid)[unit].max_mw - units.get_state().output_mw[to_index(unit)], 0.0);
       }

@@ -21,6 +21,7 @@ class UnitStartMonitor {
   struct Rise {
     GridTime time;
     double output_mw = 0;
+    GridTime start_time;  ///< When the unit came online.
   };
 
   std::vector<bool> online_units_;

@@ -1,6 +1,7 @@
 // Restore and manual shed on the whole system in virtual time. The promises alone do not say how
 // much must be switched or in which order, so these tests add that.
 
+#include <cmath>
 #include <set>
 
 #include <gmock/gmock.h>
@@ -33,6 +34,16 @@ struct RestoreScenario : testing::Test {
         last_closing_s = row.time_s;
       }
     }
+  }
+
+  double find_island_nadir_hz(double start_s) const {
+    double nadir_hz = HUGE_VAL;
+    for (const IslandFrequencyRow& row : record.island_frequency) {
+      if (row.frequency.time_s >= start_s) {
+        nadir_hz = std::min(nadir_hz, row.frequency.min_hz);
+      }
+    }
+    return nadir_hz;
   }
 
   RunRecord record;
@@ -91,9 +102,14 @@ TEST_F(RestoreScenario, DoesNotOutrunAUnitOnItsStartRamp) {
   run_scenario("starting-unit");
   EXPECT_THAT(open_feeders, testing::IsEmpty());
   EXPECT_NEAR(closed_mw, opened_mw, 0.5);
-  for (const IslandFrequencyRow& row : record.island_frequency) {
-    ASSERT_TRUE(row.frequency.time_s < 62 || row.frequency.min_hz > 59.76) << row.frequency.time_s;
-  }
+  EXPECT_GT(find_island_nadir_hz(62), 59.76);
+}
+
+TEST_F(RestoreScenario, DoesNotOutrunAUnitOnASlowStartRamp) {
+  // The verdict counts the starting unit's capacity, as in `PausesForAUnitOnItsStartRamp`.
+  run_scenario("slowly-starting-unit", /*expected_kinds=*/{"under_restore"});
+  EXPECT_GT(closed_mw, 0);
+  EXPECT_GT(find_island_nadir_hz(62), 59.76);
 }
 
 TEST_F(RestoreScenario, CompletesDespiteLineFaults) {
@@ -142,6 +158,11 @@ using KnownIssueRestoreScenario = RestoreScenario;
 
 TEST_F(KnownIssueRestoreScenario, PausesForAUnitOnItsStartRamp) {
   run_scenario("starting-unit-pause", /*expected_kinds=*/{"under_restore"});
+}
+
+TEST_F(KnownIssueRestoreScenario, OutrunsAUnitThatBarelyRamps) {
+  run_scenario("barely-ramping-unit", /*expected_kinds=*/{"no_recovery"});
+  EXPECT_LT(find_island_nadir_hz(62), 59.76);
 }
 
 }  // namespace
