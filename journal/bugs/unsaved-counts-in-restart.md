@@ -10,9 +10,7 @@ never logged.
 **Fix.** It reports every confirmed count. The leader already adds those reports to its answer to a gateway that starts, and
 the relay logs each missing count once the disk works. The opening has no time or cause.
 
-**Limit.** Coordinators keep the reports only in memory, so the opening is still lost if the leader restarts while the host is
-down. The same holds for [a moved substation](moved-relay-lost-opening.md), and `KnownIssueMovedBreaker` shows it. Storing
-them needs a new kind of record in the store, and was not tried.
+The leader also stores the reports, so they outlast its own restart: see [a moved substation](moved-relay-lost-opening.md).
 
 **Not a bug: a reset counter.** The manual said that a reset or replaced counter makes the log drop openings. A gateway keeps
 its own count, and takes only steps from the device's counter, so the log's keys never go back.

@@ -97,6 +97,20 @@ void rewind_record(GridTime now, stored::AlarmRecord& record) {
   record.set_cleared_ns(rewind_time(record.cleared_ns()));
 }
 
+/// Copies to the last transition of `record` the values of `previous` that a raising has replaced.
+void keep_replaced_details(const stored::AlarmRecord& previous, stored::AlarmRecord& record) {
+  if (record.transitions().empty() ||
+      (record.message() == previous.message() && record.severity() == previous.severity() &&
+       std::ranges::equal(record.feeders(), previous.feeders()))) {
+    return;
+  }
+  stored::AlarmTransition& transition = *record.mutable_transitions()->rbegin();
+  transition.set_message(previous.message());
+  transition.set_severity(previous.severity());
+  *transition.mutable_feeders() = previous.feeders();
+  transition.set_feeder_count(previous.feeder_count());
+}
+
 /// Adds to `record` the transitions that `committed` lacks, which are written at `now`.
 void add_transitions(GridTime now, const stored::AlarmList& committed,
                      stored::AlarmRecord& record) {
@@ -111,6 +125,7 @@ void add_transitions(GridTime now, const stored::AlarmList& committed,
     transition.set_written_ns(to_nanoseconds(now));
   };
   if (record.raised_ns() != previous.raised_ns()) {
+    keep_replaced_details(previous, record);
     add_transition(record.raised_ns(), true);
   }
   if (record.cleared_ns() != 0 && record.cleared_ns() != previous.cleared_ns()) {

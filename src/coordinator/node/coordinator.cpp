@@ -127,6 +127,7 @@ struct Coordinator::Implementation {
                              *response->mutable_breaker_states())) {
       return false;
     }
+    node.devices.load_counters(node.get_state().settings.breaker_counters());
     node.devices.fill_counters(*response->mutable_breaker_states());
     if (node.replica.has_lease(now)) {
       outbox.push_back({sender, std::move(response)});

@@ -32,6 +32,10 @@ std::vector<Key> list_unexpired_keys(const std::map<Key, GridTime>& expiries, Gr
   return keys;
 }
 
+BreakerState get_state(const wire::BreakerCounter& counter) {
+  return {counter.operation_count(), counter.is_open()};
+}
+
 /// The event log has no closings, so the `load_shed` alarm is the only stored list of open feeders.
 /// `entry` is the feeder's newest opening, or null if that is archived.
 bool has_closed_since(const AlarmRecords& alarms, FeederId feeder, const LogEntry* entry) {
@@ -94,14 +98,36 @@ bool DeviceMonitor::add_counters(const wire::BreakerStates& report, std::size_t 
   return true;
 }
 
+void DeviceMonitor::load_counters(const std::string& bytes) {
+  wire::BreakerStates states;
+  if (bytes == loaded_counters_ || !states.ParseFromString(bytes)) {
+    return;
+  }
+  loaded_counters_ = bytes;
+  for (const wire::BreakerCounter& counter : states.counters()) {
+    wire::BreakerCounter& known = counters_.try_emplace(counter.feeder(), counter).first->second;
+    if (count_movements(get_state(counter)) > count_movements(get_state(known))) {
+      known = counter;
+    }
+  }
+}
+
+std::string DeviceMonitor::serialize_counters() const {
+  wire::BreakerStates states;
+  for (const auto& [feeder, counter] : counters_) {
+    *states.add_counters() = counter;
+  }
+  return states.SerializeAsString();
+}
+
 void DeviceMonitor::fill_counters(wire::BreakerStates& response) const {
   for (wire::BreakerSummary& breaker : *response.mutable_breakers()) {
     if (const auto entry = counters_.find(breaker.feeder()); entry != counters_.end()) {
       const wire::BreakerCounter& counter = entry->second;
       *response.add_counters() = counter;
-      const BreakerState newest = std::ranges::max(
-          BreakerState{breaker.operation_count(), breaker.is_open()},
-          BreakerState{counter.operation_count(), counter.is_open()}, {}, count_movements);
+      const BreakerState newest =
+          std::ranges::max(BreakerState{breaker.operation_count(), breaker.is_open()},
+                           get_state(counter), {}, count_movements);
       breaker.set_operation_count(newest.operation_count);
       breaker.set_is_open(newest.is_open);
     }

@@ -24,6 +24,13 @@ class DeviceMonitor {
   /// Keeps the counters of `report`. Returns false if one names a feeder from `feeder_count` on.
   bool add_counters(const wire::BreakerStates& report, std::size_t feeder_count);
 
+  /// Adds the counters of `stored::Settings::breaker_counters` that are ahead of the reported ones,
+  /// or have no report.
+  void load_counters(const std::string& bytes);
+
+  /// Returns the value for `stored::Settings::breaker_counters`.
+  std::string serialize_counters() const;
+
   /// Advances each breaker of `response` to its reported state, and adds its counter. A relay that
   /// is moving to another host is cut off, so only its gateway reports its last openings.
   void fill_counters(wire::BreakerStates& response) const;
@@ -46,6 +53,7 @@ class DeviceMonitor {
   std::array<Faults, wire::DeviceKind_ARRAYSIZE> faults_;
   std::map<std::uint32_t, wire::BreakerCounter> counters_;  ///< By feeder.
   std::map<std::uint32_t, GridTime> open_lines_;            ///< The values are expiry times.
+  std::string loaded_counters_;
   EventCounts event_counts_;
 };
 

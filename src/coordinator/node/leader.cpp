@@ -12,6 +12,8 @@ namespace zomara {
 namespace {
 
 constexpr Duration switching_period = 100ms;
+/// Two reports of a gateway.
+constexpr Duration counter_check_period = 1s;
 
 /// Two coordinators can differ this much about the onset of one trip.
 constexpr Duration onset_tolerance = 5s;
@@ -59,6 +61,19 @@ void add_open_lines(GridTime now, const Observations& node, WriteBatch& batch) {
     settings.set_open_lines_ns(to_nanoseconds(node.open_lines_time));
     *settings.mutable_device_open_lines() = get_line_names(grid, device_lines);
     *settings.mutable_open_lines() = get_line_names(grid, open_lines);
+    batch.push_back({Stream::settings, settings.SerializeAsString()});
+  }
+}
+
+/// A breaker's next gateway may start after every coordinator that heard the previous one has
+/// ended.
+void add_breaker_counters(Observations& node, WriteBatch& batch) {
+  const stored::Settings& committed = node.get_state().settings;
+  node.devices.load_counters(committed.breaker_counters());
+  if (std::string bytes = node.devices.serialize_counters();
+      bytes != committed.breaker_counters()) {
+    stored::Settings settings = committed;
+    settings.set_breaker_counters(std::move(bytes));
     batch.push_back({Stream::settings, settings.SerializeAsString()});
   }
 }
@@ -140,6 +155,11 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
   }
   switching_step_time_ = now;
   add_open_lines(now, node_, batch);
+  // Both replace the settings.
+  if (batch.empty() && std::chrono::abs(now - counter_check_time_) >= counter_check_period) {
+    counter_check_time_ = now;
+    add_breaker_counters(node_, batch);
+  }
   if (wire::SwitchingState state = node_.switching;
       rewind_switching_state(now, state) || is_switching_active(state)) {
     const std::vector<SwitchingResult> answers =

@@ -42,6 +42,7 @@ class Leader {
   Failover failover_;
   GridTime switching_step_time_;
   GridTime switch_order_time_;
+  GridTime counter_check_time_;
   bool was_last_write_automatic_ = false;
 };
 

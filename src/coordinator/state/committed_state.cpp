@@ -90,7 +90,10 @@ bool is_valid(const stored::ArchivedOutages& archive, std::size_t feeder_count) 
 
 bool is_valid(const stored::AlarmList& alarms, std::size_t feeder_count) {
   return std::ranges::all_of(alarms.entries(), [&](const stored::AlarmRecord& record) {
-    return has_valid_feeders(record.feeders(), feeder_count);
+    return has_valid_feeders(record.feeders(), feeder_count) &&
+           std::ranges::all_of(record.transitions(), [&](const stored::AlarmTransition& item) {
+             return has_valid_feeders(item.feeders(), feeder_count);
+           });
   });
 }
 

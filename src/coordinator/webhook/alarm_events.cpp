@@ -32,11 +32,49 @@ std::map<std::string_view, Occurrences> group_occurrences(const CommittedState& 
   return groups;
 }
 
+/// Returns the alarm as it was at one transition of `record`.
+Alarm decode_earlier_alarm(stored::AlarmRecord record, int transition_index) {
+  const auto& transitions = record.transitions();
+  const auto details = std::find_if(transitions.begin() + transition_index, transitions.end(),
+                                    [](const auto& item) { return !item.message().empty(); });
+  if (details != transitions.end()) {
+    record.set_message(details->message());
+    record.set_severity(details->severity());
+    *record.mutable_feeders() = details->feeders();
+    record.set_feeder_count(details->feeder_count());
+  }
+  return decode_alarm(record);
+}
+
+/// Returns the first event after `mark` among those that preceded the last raising of `record`.
+std::optional<AlarmEvent> find_merged_event(const stored::DeliveryMark& mark,
+                                            const stored::AlarmRecord& record,
+                                            AlarmSeverity min_severity, GridTime since) {
+  for (int index = 0; index + 1 < record.transitions_size(); ++index) {
+    const stored::AlarmTransition& transition = record.transitions(index);
+    const bool is_relevant = transition.is_raised()
+                                 ? to_grid_time(record.transitions(index + 1).time_ns()) >= since
+                                 : mark.is_raised();
+    if (is_relevant && transition.time_ns() > mark.time_ns() &&
+        transition.time_ns() < record.raised_ns()) {
+      if (Alarm alarm = decode_earlier_alarm(record, index); alarm.severity <= min_severity) {
+        return AlarmEvent{std::move(alarm), to_grid_time(transition.time_ns()),
+                          transition.is_raised()};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 /// `occurrences` are those of one alarm, oldest first.
 std::optional<AlarmEvent> find_event_after(const stored::DeliveryMark& mark,
-                                           const Occurrences& occurrences) {
+                                           const Occurrences& occurrences,
+                                           AlarmSeverity min_severity, GridTime since) {
   for (std::size_t index = 0; index < occurrences.size(); ++index) {
     const stored::AlarmRecord& record = *occurrences[index];
+    if (std::optional<AlarmEvent> event = find_merged_event(mark, record, min_severity, since)) {
+      return event;
+    }
     const bool is_last = index + 1 == occurrences.size();
     // A new leader can find that a cleared condition has held throughout.
     const bool is_active_again = is_last && record.cleared_ns() == 0 && !mark.is_raised();
@@ -67,7 +105,7 @@ std::optional<AlarmEvent> find_next_event(const CommittedState& state,
     const auto mark = std::ranges::find(progress.marks(), id, &stored::DeliveryMark::alarm_id);
     std::optional<AlarmEvent> event = find_event_after(
         mark != progress.marks().end() ? *mark : stored::DeliveryMark::default_instance(),
-        occurrences);
+        occurrences, min_severity, since);
     if (event && (!oldest || event->time < oldest->time)) {
       oldest = std::move(event);
     }

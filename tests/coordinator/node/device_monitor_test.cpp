@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/protocol/outbox.hpp"
+#include "test_cluster.hpp"
 
 namespace zomara {
 namespace {
@@ -55,6 +56,37 @@ TEST(DeviceMonitor, AnswersWithTheCountersThatAnotherGatewayReported) {
   EXPECT_TRUE(response.breakers(1).is_open());
   EXPECT_EQ(response.counters_size(), breaker_count);
   EXPECT_LE(message.ByteSizeLong(), max_message_size);
+}
+
+TEST(DeviceMonitor, ReportedCounterOutlastsARestartOfEveryCoordinator) {
+  TestCluster cluster;
+  cluster.run_until_table();
+  wire::Message report;
+  wire::BreakerCounter& counter = *report.mutable_breaker_states()->add_counters();
+  counter.set_feeder(3);
+  counter.set_counter_id(7);
+  for (const std::uint32_t operation_count : {0, 1}) {
+    counter.set_operation_count(operation_count);
+    counter.set_baseline_count(operation_count);
+    counter.set_baseline_counter(500 + operation_count);
+    cluster.deliver_message({Role::devices, 0}, report);
+    cluster.run_for(1500ms);
+  }
+  cluster.execute_command(SettingsChange{.should_rotate = true});
+  for (std::size_t index = 0; index < cluster.nodes.size(); ++index) {
+    cluster.restart_node(index);
+  }
+  cluster.run_for(10s);
+  wire::BreakerStates response;
+  cluster.observe_message = [&](std::size_t /*sender*/, const wire::Message& message) {
+    response.MergeFrom(message.breaker_states());
+  };
+  wire::Message request;
+  request.mutable_breaker_states()->add_breakers()->set_feeder(3);
+  cluster.deliver_message({Role::devices, 1}, request);
+  ASSERT_EQ(response.counters_size(), 1);
+  EXPECT_EQ(response.counters(0).SerializeAsString(), counter.SerializeAsString());
+  EXPECT_EQ(response.breakers(0).operation_count(), 1);
 }
 
 }  // namespace

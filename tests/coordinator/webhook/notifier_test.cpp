@@ -31,6 +31,9 @@ struct Webhook : testing::Test, TestCluster {
           notifier->handle_result(now, error);
           if (const auto event = nlohmann::json::parse(*body); error.empty()) {
             events.push_back(event.value("alarm", "") + ' ' + event.value("event", ""));
+            if (event["alarm"] == "relay_disk") {
+              disk_alarm_feeders.push_back(event["feeders"].dump());
+            }
           }
         }
       }
@@ -52,6 +55,7 @@ struct Webhook : testing::Test, TestCluster {
   std::array<std::optional<Notifier>, 3> notifiers;
   std::string error;
   std::vector<std::string> events;
+  std::vector<std::string> disk_alarm_feeders;
   std::vector<GridTime> attempt_times;
 };
 
@@ -94,6 +98,32 @@ TEST_F(Webhook, RetriesWithBackoffAndLosesNoEventInAFailover) {
   deliver_for(10s);
   EXPECT_THAT(events, ElementsAre("relay_disk raised", "webhook_failing raised",
                                   "relay_disk cleared", "webhook_failing cleared"));
+}
+
+TEST_F(Webhook, SendsEachOccurrenceOfAQuickRecurrenceAfterAnOutage) {
+  enable_webhook();
+  error = "HTTP status 503";
+  for (const std::uint32_t feeder : {0, 0, 1}) {
+    set_disk_alarm(feeder, true, 2s);
+    set_disk_alarm(feeder, false, 6s);
+  }
+  stop_leader();
+  error.clear();
+  deliver_for(60s);
+  std::erase_if(events, [](const std::string& event) { return !event.starts_with("relay_disk"); });
+  EXPECT_THAT(events, ElementsAre("relay_disk raised", "relay_disk cleared", "relay_disk raised",
+                                  "relay_disk cleared", "relay_disk raised", "relay_disk cleared"));
+  const std::string first = R"(["F0"])";
+  const std::string second = R"(["F1"])";
+  EXPECT_THAT(disk_alarm_feeders, ElementsAre(first, first, first, first, second, second));
+}
+
+TEST_F(Webhook, StartsWithOnlyTheLastRaisingOfAQuickRecurrence) {
+  set_disk_alarm(0, true, 2s);
+  set_disk_alarm(0, false, 6s);
+  set_disk_alarm(0, true, 2s);
+  enable_webhook();
+  EXPECT_THAT(events, ElementsAre("relay_disk raised"));
 }
 
 TEST_F(Webhook, ReportsAnOutageOfTheStoreWithoutALeader) {
@@ -150,20 +180,6 @@ TEST_F(KnownIssueWebhook, CutOffFollowerRaisesAnAlarmThatNeverClears) {
   follower.store_link = StoreLink::connected;
   deliver_for(60s);
   EXPECT_THAT(events, ElementsAre("table_stale raised"));
-}
-
-/// The receiver should get two raisings and two clearings.
-TEST_F(KnownIssueWebhook, QuickRecurrenceReplacesAnUndeliveredOccurrence) {
-  enable_webhook();
-  error = "HTTP status 503";
-  set_disk_alarm(0, true, 2s);
-  set_disk_alarm(0, false, 6s);
-  set_disk_alarm(1, true, 2s);
-  set_disk_alarm(1, false, 12s);
-  error.clear();
-  deliver_for(60s);
-  std::erase_if(events, [](const std::string& event) { return !event.starts_with("relay_disk"); });
-  EXPECT_THAT(events, ElementsAre("relay_disk raised", "relay_disk cleared"));
 }
 
 }  // namespace

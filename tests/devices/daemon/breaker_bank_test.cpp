@@ -1,6 +1,5 @@
 #include "devices/daemon/breaker_bank.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/input/files.hpp"
@@ -61,23 +60,6 @@ TEST(BreakerBank, ReportsAnOpeningThatAFailedDiskHasNotSaved) {
   ASSERT_EQ(counters.size(), 1);
   EXPECT_EQ(counters[0].operation_count(), 1);
   EXPECT_FALSE(counters[0].is_open());
-}
-
-// Coordinators keep the gateways' baselines only in memory.
-TEST(KnownIssueMovedBreaker, OpeningInTheMoveIsCountedAfterTheLeaderHasRestarted) {
-  const TemporaryDirectory directory;
-  GridTime now(1000s);
-  wire::BreakerStates response;
-  response.add_breakers()->set_feeder(to_index(feeder));
-  const auto serve_breaker = [&](const char* host, std::uint16_t counter) {
-    BreakerBank bank(directory / host, {{feeder, 1}});
-    bank.update_tracker(feeder, [](BreakerTracker& tracker) { tracker.set_counter_id(7); });
-    bank.confirm_states(response);
-    poll_counter(bank, now, counter);
-    return bank.list_counters(now).at(0).operation_count();
-  };
-  ASSERT_EQ(serve_breaker("previous", 500), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serve_breaker("next", 501), 1), "");
 }
 
 }  // namespace
