@@ -59,6 +59,13 @@ double get_prior_sigma_mw(const PowerStep& step) {
   return std::max(unbounded_jump_mw, step.supply_mw);
 }
 
+/// Sources that differ by this much in all have the same line losses, within the noise of the
+/// balance. It is 0 on a grid of up to 7,500 MW, where no loss that matters is that small.
+double get_source_tolerance_mw(double load_mw) {
+  constexpr double load_share = 1e-3;
+  return std::max(0.0, load_share * load_mw - ShedSchedule::min_loss_mw);
+}
+
 /// A ramp shows as a series of small steps, between which the level goes on moving.
 bool is_ramp(const PowerStep& step, const PowerStep& next) {
   const auto is_small = [](const PowerStep& item) {
@@ -88,9 +95,21 @@ void BalanceFitter::set_unread_load(SampleIndex index, const UnreadLoad& load) {
   }
 }
 
+bool BalanceFitter::are_similar(std::span<const Source> sources, std::span<const Source> earlier,
+                                double tolerance_mw) {
+  double excess_mw = 0;
+  return std::ranges::equal(sources, earlier, [&](const Source& left, const Source& right) {
+    const double change_mw = std::abs(left.mw - right.mw);
+    const bool is_close = change_mw < source_change_share * std::abs(right.mw);
+    excess_mw += is_close ? 0 : change_mw;
+    return left.bus == right.bus && left.first == right.first && left.end == right.end &&
+           (is_close || excess_mw < tolerance_mw);
+  });
+}
+
 /// Returns whether they have changed.
 bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size_t first_step,
-                                   double max_mw) {
+                                   double max_mw, double tolerance_mw) {
   std::vector<Source> sources;
   // The newest step has measured the sources that outlast the others.
   const auto end = steps.rend() - static_cast<std::ptrdiff_t>(first_step);
@@ -127,26 +146,32 @@ bool BalanceFitter::update_sources(const std::deque<PowerStep>& steps, std::size
             ? Source{bus, mw, 0, step.first_index}
             : Source{bus, -mw, step.first_index, std::numeric_limits<SampleIndex>::max()});
   }
-  if (std::ranges::equal(sources, sources_, [](const Source& left, const Source& right) {
-        return left.bus == right.bus && left.first == right.first && left.end == right.end &&
-               std::abs(left.mw - right.mw) < source_change_share * std::abs(right.mw);
-      })) {
+  if (are_similar(sources, sources_, tolerance_mw)) {
     return false;
   }
   sources_ = std::move(sources);
   return true;
 }
 
-void BalanceFitter::replace_series(Hypothesis hypothesis) {
+/// Each set of trips sizes the sources anew. With a tolerance, it continues an earlier series whose
+/// sources are similar, and adopts those.
+void BalanceFitter::replace_series(Hypothesis hypothesis, double tolerance_mw) {
   earlier_series_.push_back(std::move(series_));
   std::erase_if(earlier_series_, [&](const EquationSeries& series) {
     return !series.hypothesis || series.hypothesis->first_index != hypothesis.first_index ||
            series.hypothesis->units.history_revision != hypothesis.units.history_revision;
   });
-  const auto match = std::ranges::find_if(
-      earlier_series_, [&](const EquationSeries& item) { return item.hypothesis == hypothesis; });
+  const auto match = std::ranges::find_if(earlier_series_, [&](const EquationSeries& item) {
+    const Hypothesis& earlier = item.hypothesis.value();
+    return earlier.earliest_index == hypothesis.earliest_index &&
+           earlier.network_revision == hypothesis.network_revision &&
+           earlier.units == hypothesis.units &&
+           (tolerance_mw > 0 ? are_similar(hypothesis.sources, earlier.sources, tolerance_mw)
+                             : hypothesis.sources == earlier.sources);
+  });
   if (match != earlier_series_.end()) {
     series_ = std::move(*match);
+    sources_ = series_.hypothesis.value().sources;
     earlier_series_.erase(match);
     return;
   }
@@ -278,13 +303,15 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
   const std::size_t first_step =
       std::ranges::lower_bound(steps, first, {}, &PowerStep::last_index) - steps.begin();
   const std::size_t step_count = steps.end() - open_step;
-  const bool has_new_sources = update_sources(steps, first_step, history.back().tabled_mw / 2);
+  const double tolerance_mw = get_source_tolerance_mw(history.back().tabled_mw);
+  const bool has_new_sources =
+      update_sources(steps, first_step, history.back().tabled_mw / 2, tolerance_mw);
   Hypothesis hypothesis{first, std::max(first - jump_count, history.front().index),
                         context.network_revision, sources_, context.units.get_assumptions()};
   if (std::exchange(unit_revision_, context.units.get_revision()) != unit_revision_ ||
       has_new_sources || step_count != std::exchange(step_count_, step_count) ||
       (!series_.equations.empty() && series_.equations.front().index > first)) {
-    replace_series(std::move(hypothesis));
+    replace_series(std::move(hypothesis), tolerance_mw);
   } else if (series_.hypothesis != hypothesis) {
     series_.hypothesis.reset();
   }

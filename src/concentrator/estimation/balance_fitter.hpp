@@ -86,8 +86,11 @@ class BalanceFitter {
     double unplaced_mw = 0;            ///< Unmetered generation that `sources_` lacks.
   };
 
-  void replace_series(Hypothesis hypothesis);
-  bool update_sources(const std::deque<PowerStep>& steps, std::size_t first_step, double max_mw);
+  static bool are_similar(std::span<const Source> sources, std::span<const Source> earlier,
+                          double tolerance_mw);
+  void replace_series(Hypothesis hypothesis, double tolerance_mw);
+  bool update_sources(const std::deque<PowerStep>& steps, std::size_t first_step, double max_mw,
+                      double tolerance_mw);
   void extend_series(const BalanceContext& context, SampleIndex first_index);
   BalanceEquation build_equation(const BalanceContext& context, const BalanceSample& sample,
                                  double surplus_mw, const LineNetwork::Flow& flow) const;
