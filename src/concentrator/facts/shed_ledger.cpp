@@ -387,7 +387,7 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
   return entry;
 }
 
-void ShedLedger::update_listing(GridTime now, std::uint64_t order_id) const {
+[[gnu::flatten]] void ShedLedger::update_listing(GridTime now, std::uint64_t order_id) const {
   if (const std::pair key(now, order_id); std::exchange(listing_.key, key) == key) {
     return;
   }
