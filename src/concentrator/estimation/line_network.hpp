@@ -61,6 +61,7 @@ class LineNetwork {
   Real sum_losses_mw(const Angles& angles_rad, const Voltages& voltages_pu) const;
 
   std::vector<Branch> branches_;
+  std::vector<std::complex<double>> admittances_mva_;  ///< By branch.
   SparseLu solver_;
   std::vector<double> factors_;
 };

@@ -21,6 +21,21 @@ TEST(LineNetwork, MatchesTheClosedFormOfOneLine) {
   EXPECT_NEAR(exports_mva.sum().real() / exports_mva.sum().imag(), 0.2, 1e-9);
 }
 
+TEST(LineNetwork, ExportsMatchTheClosedFormAtEveryAngle) {
+  const Grid grid{.buses = {{"A"}, {"B"}},
+                  .lines = {{.to_bus = BusId{1}, .reactance_pu = 0.1, .resistance_pu = 0.02}}};
+  const LineNetwork network(grid, {});
+  for (int index = -200; index <= 200; ++index) {
+    const double angle_rad = 0.1 * index;
+    const std::complex<double> phasor_pu = std::polar(0.9, angle_rad);
+    const std::complex<double> expected_mva =
+        network_base_mva * phasor_pu * std::conj((phasor_pu - 1.0) / std::complex(0.02, 0.1));
+    const Eigen::VectorXcd exports_mva =
+        network.compute_exports_mva(Eigen::Vector2d(angle_rad, 0), Eigen::Vector2d(0.9, 1));
+    EXPECT_LT(std::abs(exports_mva[0] - expected_mva), 1e-10) << angle_rad;
+  }
+}
+
 TEST(LineNetwork, BatchOfFlowsEqualsEachFlowAlone) {
   const Grid grid = load_grid();
   const LineNetwork network(grid, {});
