@@ -21,6 +21,7 @@ ConsoleClient::ConsoleClient(const Endpoint& endpoint, const std::optional<TlsFi
 std::optional<std::size_t> ConsoleClient::refresh_pages(Duration timeout) {
   const auto policy = behavior_.is_concurrent ? std::launch::async : std::launch::deferred;
   std::vector<std::future<HttpResult>> results;
+  results.reserve(requests_.size());
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     results.push_back(std::async(
         policy, [=, this] { return clients_[index].send_request(requests_[index], timeout); }));

@@ -46,6 +46,7 @@ void BuiltInDynamics::apply_inputs(const DynamicsInputs& inputs) {
 
 std::vector<LineFlow> BuiltInDynamics::compute_line_flows() const {
   std::vector<LineFlow> flows;
+  flows.reserve(line_count_);
   for (std::size_t line = 0; line < line_count_; ++line) {
     flows.push_back(system_->compute_line_flow(line));
   }

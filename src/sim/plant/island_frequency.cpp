@@ -9,6 +9,7 @@ std::vector<IslandFrequencyRecord> measure_island_frequencies(GridTime time, con
                                                               const UnitOutputs& setpoint_mw,
                                                               const DynamicsOutputs& state) {
   std::vector<IslandFrequencyRecord> records;
+  records.reserve(islands.get_count());
   for (std::size_t island = 0; island < islands.get_count(); ++island) {
     records.push_back({island, {time}});
   }

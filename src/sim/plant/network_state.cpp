@@ -82,6 +82,7 @@ std::vector<IslandRecord> NetworkState::update_islands(const DynamicsInputs& inp
     return {};
   }
   std::vector<IslandRecord> records;
+  records.reserve(islands_.get_count());
   for (std::size_t island = 0; island < islands_.get_count(); ++island) {
     records.push_back({.time = *time, .island = island});
   }

@@ -37,6 +37,7 @@ class EventWriter {
     }
     if (!event_.nodes.empty()) {
       std::vector<std::string> names;
+      names.reserve(event_.nodes.size());
       for (const NodeSelector& node : event_.nodes) {
         names.push_back(quote_toml_string(to_string(node)));
       }

@@ -31,6 +31,7 @@ std::size_t estimate_boundary_rank(const Scenario& scenario, double cut_mw) {
 std::vector<std::size_t> draw_group_sizes(ScenarioDraft& draft, std::size_t total_count) {
   const std::size_t group_count = std::min(draft.draw_count(1, 3), total_count);
   std::vector<std::size_t> sizes;
+  sizes.reserve(group_count);
   for (std::size_t group = 0; group < group_count; ++group) {
     sizes.push_back((total_count + group) / group_count);
   }

@@ -73,6 +73,7 @@ void fail_neighbours(ScenarioDraft& draft, double loss_s) {
 void fail_cheapest_substations(ScenarioDraft& draft, double loss_s) {
   const Grid& grid = draft.get_grid();
   std::vector<double> prices;
+  prices.reserve(grid.feeders.size());
   for (const Feeder& feeder : grid.feeders) {
     prices.push_back(feeder.continuity_price);
   }

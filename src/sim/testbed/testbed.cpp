@@ -49,6 +49,7 @@ void check_compatibility(const Scenario& scenario, const ClusterAccess& access) 
 template <typename Action>
 void run_on_hosts(const ClusterAccess& access, const Action& action) {
   std::vector<std::future<void>> results;
+  results.reserve(access.hosts.size());
   for (std::uint32_t index = 0; index < access.hosts.size(); ++index) {
     results.push_back(std::async(std::launch::async, action, index));
   }
