@@ -43,12 +43,13 @@ ShedLedger::ShedLedger(const Grid& grid, const SystemOptions& options)
       report_timeout_(get_report_timeout(grid, options)),
       connection_time_(from_seconds(options.network_delay_s) + 2 * ShedSchedule::summary_period),
       feeders_(grid.feeders.size()),
+      loads_mw_(grid.feeders.size()),
       substations_(grid.substations.size()) {
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     feeders_[index].substation = grid.feeders[index].substation;
     feeders_[index].bus = grid.feeders[index].bus;
-    feeders_[index].load_mw = feeders_[index].peak_mw =
-        grid.feeders[index].is_retired ? 0 : grid.feeders[index].peak_mw;
+    feeders_[index].peak_mw = grid.feeders[index].is_retired ? 0 : grid.feeders[index].peak_mw;
+    set_load(feeders_[index], feeders_[index].peak_mw);
   }
 }
 
@@ -78,7 +79,7 @@ void ShedLedger::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) 
           to_grid_time(header.planned_ns()) < record.correction_time + late_relay_timeout / 2;
       if (!record.opening_index && row.load_mw() != 0 && !is_outdated) {
         record_first_load(record, row.load_mw());
-        record.load_mw = row.load_mw();
+        set_load(record, row.load_mw());
       } else if (!record.opening_index && !record.has_load && first_load_mw_ > 0 &&
                  loaded_peak_mw_ > 0) {
         correct_load(record, static_cast<float>(first_load_mw_ / loaded_peak_mw_) * record.peak_mw);
@@ -122,10 +123,14 @@ void ShedLedger::record_closing(FeederId feeder) {
   record.round_expiry = record.command_time = distant_past;
 }
 
+void ShedLedger::set_load(FeederRecord& record, float load_mw) {
+  record.load_mw = loads_mw_[&record - feeders_.data()] = load_mw;
+}
+
 /// A better value of a closed feeder's load is no change of the grid.
 void ShedLedger::correct_load(FeederRecord& record, float load_mw) {
   substations_[to_index(record.substation)].correction_mw += record.load_mw - load_mw;
-  record.load_mw = load_mw;
+  set_load(record, load_mw);
 }
 
 /// Does nothing for a feeder that has a load. Until then a feeder has the others' share of its

@@ -82,7 +82,7 @@ class ShedLedger {
                                         SampleIndex first_index) const;
 
   /// The last tabled load while the feeder was closed.
-  float get_load_mw(FeederId feeder) const { return feeders_[to_index(feeder)].load_mw; }
+  float get_load_mw(FeederId feeder) const { return loads_mw_[to_index(feeder)]; }
 
   /// By how much, in all, relays that were heard again, or for the first time, have lowered the
   /// loads of a substation.
@@ -107,7 +107,7 @@ class ShedLedger {
     std::optional<SampleIndex> opening_index;  ///< While it is open.
     /// When a round first passed its rank since its breaker was last read.
     std::optional<SampleIndex> passed_index;
-    float load_mw = 0;
+    float load_mw = 0;              ///< Only `set_load` changes it.
     bool is_manual = false;         ///< An operator caused the opening.
     bool has_opened_alone = false;  ///< Its relay was not known to follow a round.
     bool was_late = false;          ///< At the newest round that counted it.
@@ -161,6 +161,7 @@ class ShedLedger {
                               SampleIndex first_index) const;
   void record_opening(FeederRecord& record, SampleIndex previous_index, SampleIndex index);
   void record_closing(FeederId feeder);
+  void set_load(FeederRecord& record, float load_mw);
   void correct_load(FeederRecord& record, float load_mw);
   void record_first_load(FeederRecord& record, float load_mw);
   void record_loads(GridTime now, const wire::SubstationReading& reading);
@@ -170,6 +171,7 @@ class ShedLedger {
   Duration report_timeout_;
   Duration connection_time_;  ///< From a first summary until every sample shows its receipt.
   std::vector<FeederRecord> feeders_;
+  std::vector<float> loads_mw_;  ///< A copy of each `load_mw`, because every frame reads all.
   std::vector<SubstationRecord> substations_;
   std::vector<ReclosedOpening> reclosed_openings_;
   mutable Listing listing_;
