@@ -19,7 +19,25 @@ constexpr Duration observation_duration = 700ms;
 /// A failed sensor or a line fault affects fewer reports.
 constexpr double max_low_report_share = 0.1;
 
+/// This many slices take about a millisecond to encode and hash, for which no round would leave.
+constexpr std::size_t min_background_slice_count = 1000;
+
 std::string prepend_hash(const std::string& content) { return hash_content(content) + content; }
+
+/// Adds the table of `slices`, unless it is empty, to `files`, and a hash to each file.
+CacheFiles encode_files(CacheFiles files, std::map<std::uint32_t, std::string> slices) {
+  if (!slices.empty()) {
+    stored::CachedTable table;
+    for (auto& [feeder, slice] : slices) {
+      table.add_slices(std::move(slice));
+    }
+    files[RestartCache::table_file_name] = table.SerializeAsString();
+  }
+  for (auto& [name, content] : files) {
+    content = prepend_hash(content);
+  }
+  return files;
+}
 
 /// Returns an empty string for a damaged file. Writes are not synced.
 std::string verify_hash(const std::string& file) {
@@ -37,11 +55,7 @@ RestartCache::RestartCache(const SystemOptions& options, CacheFiles files)
 void RestartCache::add_slice(const wire::TableSlice& slice, const std::string& content) {
   const std::int64_t planned_ns = slice.header().planned_ns();
   if (std::exchange(planned_ns_, planned_ns) != planned_ns && !slices_.empty()) {
-    stored::CachedTable table;
-    for (auto& [feeder, previous] : std::exchange(slices_, {})) {
-      table.add_slices(std::move(previous));
-    }
-    changed_files_[table_file_name] = table.SerializeAsString();
+    complete_slices_ = std::exchange(slices_, {});
   }
   slices_[slice.rows(0).feeder()] = content;
 }
@@ -52,13 +66,20 @@ void RestartCache::set_model(const std::string& content) {
 }
 
 CacheFiles RestartCache::take_changed_files(GridTime now) {
+  if (encoded_files_.valid()) {
+    return encoded_files_.get();
+  }
   if (!write_timer_.poll_expiry(now)) {
     return {};
   }
-  for (auto& [name, content] : changed_files_) {
-    content = prepend_hash(content);
+  CacheFiles files = std::exchange(changed_files_, {});
+  auto slices = std::exchange(complete_slices_, {});
+  if (slices.size() < min_background_slice_count) {
+    return encode_files(std::move(files), std::move(slices));
   }
-  return std::exchange(changed_files_, {});
+  encoded_files_ =
+      std::async(std::launch::async, encode_files, std::move(files), std::move(slices));
+  return {};
 }
 
 void RestartCache::add_report(GridTime now, const Report& report) {

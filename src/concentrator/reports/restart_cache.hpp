@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <memory>
 #include <optional>
@@ -34,7 +35,8 @@ class RestartCache {
   void add_slice(const wire::TableSlice& slice, const std::string& content);
   void set_model(const std::string& content);
 
-  /// Returns the files to write, at a limited rate.
+  /// Returns the files to write, at a limited rate. Another thread encodes a large table, and the
+  /// next call returns it.
   CacheFiles take_changed_files(GridTime now);
 
   void add_report(GridTime now, const Report& report);
@@ -52,7 +54,9 @@ class RestartCache {
 
   CacheFiles changed_files_;
   std::int64_t planned_ns_ = 0;
-  std::map<std::uint32_t, std::string> slices_;  ///< Of the newest table, by first feeder.
+  std::map<std::uint32_t, std::string> slices_;           ///< Of the newest table, by first feeder.
+  std::map<std::uint32_t, std::string> complete_slices_;  ///< Of the one before, until it is taken.
+  std::future<CacheFiles> encoded_files_;
   IntervalTimer write_timer_{2s};
 };
 

@@ -39,6 +39,20 @@ TEST(RestartCache, RestoresTheModelAndTheLastCompleteTable) {
   EXPECT_EQ(contents->slices[0]->header().planned_ns(), to_nanoseconds(planned_time));
 }
 
+TEST(RestartCache, ReturnsALargeTableWithTheNextCall) {
+  constexpr int slice_count = 2000;
+  RestartCache cache({}, {});
+  for (int index = 0; index <= slice_count; ++index) {
+    wire::TableSlice slice;
+    slice.mutable_header()->set_planned_ns(to_nanoseconds(planned_time + index / slice_count * 1s));
+    slice.add_rows()->set_feeder(index % slice_count);
+    cache.add_slice(slice, slice.SerializeAsString());
+  }
+  EXPECT_TRUE(cache.take_changed_files(planned_time + 1s).empty());
+  EXPECT_EQ(restore_contents(cache.take_changed_files(planned_time + 1s), 5s).value().slices.size(),
+            slice_count);
+}
+
 TEST(RestartCache, RestoresTheModelAndNoTableAfterALongOutage) {
   const auto contents = restore_contents(make_cache_files(), 25s);
   ASSERT_TRUE(contents);
