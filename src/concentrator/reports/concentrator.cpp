@@ -129,6 +129,8 @@ class Concentrator::Implementation {
                    std::vector<MonitorRunner::AcceptedReport>& accepted) {
     const auto prefetch_report = [this](const Report& report) {
       shard_.prefetch_feeder(report.feeder);
+      trace_.prefetch_feeder(report.feeder);
+      downlinks_.prefetch_feeder(report.feeder);
     };
     visit_with_prefetch(reports, prefetch_report, [&](const Report& report) {
       if (ServedFeeder* feeder = shard_.add_report(now.grid, report)) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/core/link_traffic.hpp"
+#include "common/core/prefetch.hpp"
 #include "common/protocol/bundle.hpp"
 #include "common/protocol/envelope.hpp"
 #include "common/protocol/fragment.hpp"
@@ -93,6 +94,12 @@ DownlinkScheduler::DownlinkScheduler(const Grid& grid, double link_kbit_s)
 void DownlinkScheduler::set_role(SubstationId substation, SenderRole role) {
   if (!links_.empty()) {
     links_[to_index(substation)].role = role;
+  }
+}
+
+void DownlinkScheduler::prefetch_feeder(FeederId feeder) const {
+  if (to_index(feeder) < receipts_.size()) {
+    prefetch_line(&receipts_[to_index(feeder)]);
   }
 }
 

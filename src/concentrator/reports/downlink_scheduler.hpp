@@ -35,6 +35,9 @@ class DownlinkScheduler {
   /// a while. Its bus nodes may be of a release that cannot join fragments.
   void add_report(GridTime now, const Report& report);
 
+  /// Starts loading what `add_report` reads for `feeder`, which may be any value.
+  void prefetch_feeder(FeederId feeder) const;
+
   /// Removes the messages from `outbox[first_index]` on that must wait or are not needed.
   void hold_messages(GridTime now, std::size_t first_index, Outbox& outbox);
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/core/median.hpp"
+#include "common/core/prefetch.hpp"
 #include "common/protocol/load_limits.hpp"
 
 namespace zomara {
@@ -57,6 +58,13 @@ float compute_load_relief_share(GridTime now, const Grid& grid, const Shard& sha
 
 TraceBuilder::TraceBuilder(const Grid& grid, BusSummarySender* buses)
     : grid_(grid), buses_(buses), load_averages_(grid.feeders.size()) {}
+
+void TraceBuilder::prefetch_feeder(FeederId feeder) const {
+  if (to_index(feeder) < load_averages_.size()) {
+    prefetch_line(&load_averages_[to_index(feeder)]);
+    prefetch_line(&grid_[feeder].peak_mw);
+  }
+}
 
 void TraceBuilder::add_report(const ServedFeeder& feeder) {
   const Report& report = feeder.report;

@@ -23,6 +23,9 @@ class TraceBuilder {
   /// Takes the feeder's newest report, once.
   void add_report(const ServedFeeder& feeder);
 
+  /// Starts loading what `add_report` reads for `feeder`, which may be any value.
+  void prefetch_feeder(FeederId feeder) const;
+
   void send_trace(GridTime now, const Shard& shard, std::span<const NodeId> coordinators,
                   Outbox& outbox);
 
