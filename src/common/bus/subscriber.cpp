@@ -96,6 +96,11 @@ void BusSubscriber::reset_watchdog(GridTime now) {
       .store(to_nanoseconds(now), std::memory_order_relaxed);
 }
 
+GridTime BusSubscriber::get_watchdog_time(FeederId feeder) const {
+  return to_grid_time(
+      layout_->watchdog_times_ns.at(to_index(feeder)).load(std::memory_order_relaxed));
+}
+
 Futex& BusSubscriber::join_wake_group(const WakeGroup& group) {
   wake_tree_ = &layout_->wake_trees.at(to_index(group.wake_class));
   group_index_ = to_index(feeder_);

@@ -39,6 +39,9 @@ class BusSubscriber {
 
   void reset_watchdog(GridTime now);
 
+  /// When the relay of `feeder`, which is on this host, last called `reset_watchdog`.
+  GridTime get_watchdog_time(FeederId feeder) const;
+
   /// Returns the futex on which the relay waits from now on. Its count changes with each sample.
   Futex& join_wake_group(const WakeGroup& group);
 

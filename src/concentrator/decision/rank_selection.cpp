@@ -72,7 +72,8 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
         (entry.state == FeederState::silent || entry.state == FeederState::stuck ||
          entry.is_overdue || (entry.state == FeederState::late && !includes_late_relays))) {
       selection.excluded.push_back(entry.feeder);
-      if (entry.state == FeederState::stuck || entry.state == FeederState::opening) {
+      if (entry.state == FeederState::stuck || entry.state == FeederState::opening ||
+          entry.is_stopped) {
         selection.stuck.push_back(entry.feeder);
       }
     }

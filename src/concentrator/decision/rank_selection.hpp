@@ -17,8 +17,8 @@ struct CutRequest {
   double relief_limit_mw = 0;
   /// Ranks below one that a relay has opened on its own estimate are added up to this limit.
   double order_limit_mw = 0;
-  /// Silent relays within this much of the table, or in a round, may still open. With no value,
-  /// none may.
+  /// Silent relays in a round, or running and within this much of the table, may still open. With
+  /// no value, none may.
   std::optional<double> reach_mw;
   /// If late relays have more load than this, they count as silent, so a round excludes and
   /// replaces them.
@@ -36,7 +36,8 @@ struct CutSelection {
   std::uint32_t rank = 0;
   double expected_mw = 0;
   std::vector<FeederId> excluded;  ///< Within `rank`, and not counted. They must not follow it.
-  std::vector<FeederId> stuck;     ///< Those of `excluded` that have ignored a command.
+  /// Those of `excluded` that have ignored a command, or whose relays have stopped.
+  std::vector<FeederId> stuck;
 };
 
 /// Calls `visit(entry, is_reserved)` for each entry that is open or may open. `entries` ascend by
@@ -47,8 +48,9 @@ void visit_cut(std::span<const LedgerEntry> entries, std::optional<double> reach
   double position_mw = 0;
   for (const LedgerEntry& entry : entries) {
     const double load_mw = std::max(entry.load_mw, 0.0F);
-    const bool is_reserved = entry.state == FeederState::silent && reach_mw &&
-                             (position_mw + load_mw / 2 < *reach_mw || entry.was_in_round);
+    const bool is_reserved =
+        entry.state == FeederState::silent && reach_mw &&
+        ((position_mw + load_mw / 2 < *reach_mw && !entry.is_stopped) || entry.was_in_round);
     position_mw += load_mw;
     if (is_reserved || entry.state == FeederState::open || entry.state == FeederState::opening ||
         entry.state == FeederState::pending) {

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "common/protocol/field.pb.h"
+#include "common/protocol/relay_watch.hpp"
 #include "concentrator/facts/breaker_mask.hpp"
 
 namespace zomara {
@@ -41,7 +43,8 @@ ReportMerger::ReportMerger(const Grid& grid, const SystemOptions& options)
       options_(options),
       layout_(grid),
       entries_(entry_count * grid.substations.size()),
-      values_(entry_count * values_per_breaker * layout_.get_breaker_count()) {
+      values_(entry_count * values_per_breaker * layout_.get_breaker_count()),
+      stopped_breakers_(grid.substations.size()) {
   for (const Feeder& feeder : grid.feeders) {
     relays_.push_back({feeder.peak_mw, feeder.substation, feeder.breaker_index, feeder.bus});
   }
@@ -95,6 +98,11 @@ void ReportMerger::add_report(const Report& report, bool has_sensor_alarm, float
       status.commanded_breakers | (status.readiness == Readiness::opening ? own_breaker : 0);
   entry.connected_breakers |= is_connected ? operable_breakers : 0;
   entry.switched_breakers |= status.readiness == Readiness::switched ? own_breaker : 0;
+  if ((report.alarms & wire::RELAY_ALARM_NEIGHBOUR_STOPPED) != 0) {
+    stopped_breakers_[substation] |=
+        std::uint64_t{1} << get_watched_breaker(
+            feeder.breaker_index, layout_.get_feeders(substation).size(), report.sample_time);
+  }
   const bool is_usable = has_usable_phasor(report) && !has_sensor_alarm;
   const bool has_load =
       is_usable && report.load_mw != 0 &&
@@ -125,6 +133,7 @@ std::span<const wire::SubstationReading> ReportMerger::take_changed_readings() {
     reading.set_connected_breakers(entry->connected_breakers);
     reading.set_commanded_breakers(entry->commanded_breakers);
     reading.set_switched_breakers(entry->switched_breakers);
+    reading.set_stopped_breakers(std::exchange(stopped_breakers_[entry->substation], 0));
     const Values values = get_values(*entry);
     const int count = entry->phasor_count;
     const bool has_majority = 2 * count > std::popcount(entry->reporters);

@@ -68,6 +68,7 @@ class ReportMerger {
   BreakerLayout layout_;
   std::vector<Entry> entries_;  ///< By sample index modulo, and then by substation.
   std::vector<float> values_;   ///< In the same order.
+  std::vector<std::uint64_t> stopped_breakers_;  ///< By substation, for its next reading.
   std::vector<Entry*> changed_entries_;
   std::vector<wire::SubstationReading> readings_;
 };

@@ -217,6 +217,9 @@ void ShedLedger::add_reading(GridTime now, const wire::SubstationReading& readin
       update_time(record.command_time, reading.commanded_breakers(), time);
       update_time(record.switch_time, reading.switched_breakers(), time);
     }
+    if (has_breaker(reading.stopped_breakers(), breaker)) {
+      record.stopped_time = std::max(record.stopped_time, time);
+    }
     if (const bool is_open = has_breaker(reading.open_breakers(), breaker);
         time > previous_time && is_open != record.opening_index.has_value()) {
       is_open ? record_opening(record, to_sample_index(previous_time), reading.sample_index())
@@ -288,6 +291,12 @@ std::uint32_t ShedLedger::find_rank(const FeederRecord& record, std::uint64_t or
              : record.order_rank.rank;
 }
 
+/// A relay sizes no loss that began less than `max_fault_count` after it resumed.
+bool ShedLedger::is_relay_stopped(GridTime now, const FeederRecord& record) {
+  return now - record.stopped_time < ShedSchedule::max_fault_count * sample_period &&
+         record.report_time < record.stopped_time;
+}
+
 FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord& record,
                                                const SubstationRecord& substation) const {
   const bool is_read = now - substation.arrival_time <= report_timeout_;
@@ -316,7 +325,7 @@ FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord&
   }
   // A relay that still reports, and is no follower, is not late.
   return now - record.operable_time < late_relay_timeout && !has_missed_round &&
-                 record.report_time <= record.operable_time
+                 record.report_time <= record.operable_time && !is_relay_stopped(now, record)
              ? FeederState::late
              : FeederState::silent;
 }
@@ -374,6 +383,7 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
   entry.state = may_retry(now, record, to_sample_time(first_index))
                     ? FeederState::available
                     : classify_closed_feeder(now, record, substation);
+  entry.is_stopped = entry.state == FeederState::silent && is_relay_stopped(now, record);
   entry.is_unread = now - substation.arrival_time > report_timeout_;
   // One lost datagram must not add a round to one that is under way.
   entry.is_missing =

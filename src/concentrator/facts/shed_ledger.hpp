@@ -37,6 +37,7 @@ struct LedgerEntry {
   bool was_in_round = false;  ///< A round has counted it since its breaker was last read.
   bool is_overdue = false;    ///< It should have answered a round by now, so no other may cover it.
   bool is_reporting = false;  ///< Its own relay is heard.
+  bool is_stopped = false;    ///< Its own relay has crashed or is paused, so it sizes no loss.
   bool is_moving = false;     ///< It is opening, or its opening is still in the phasor filter.
   bool has_acted_alone = false;    ///< Its relay has commanded it, and was not known to follow.
   bool is_recent_opening = false;  ///< That has just happened.
@@ -123,6 +124,7 @@ class ShedLedger {
     GridTime round_expiry = distant_past;     ///< Of the newest round that counted it.
     GridTime first_expiry = distant_past;     ///< Of the first of its consecutive rounds.
     GridTime correction_time = distant_past;  ///< When a report last replaced `load_mw`.
+    GridTime stopped_time = distant_past;     ///< The newest sample with its relay stopped.
     float measured_mw = 0;                    ///< The last tabled load that was no estimate.
     float peak_mw = 0;
     std::shared_ptr<const wire::TableSlice> slice;
@@ -155,6 +157,7 @@ class ShedLedger {
   std::uint32_t find_rank(const FeederRecord& record, std::uint64_t order_id) const;
   FeederState classify_closed_feeder(GridTime now, const FeederRecord& record,
                                      const SubstationRecord& substation) const;
+  static bool is_relay_stopped(GridTime now, const FeederRecord& record);
   std::optional<SampleIndex> find_opening_index(GridTime now, FeederId feeder) const;
   bool may_retry(GridTime now, const FeederRecord& record, GridTime onset) const;
   LedgerEntry describe_feeder(GridTime now, FeederId feeder, std::uint32_t rank,

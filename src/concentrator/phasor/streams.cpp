@@ -115,8 +115,9 @@ std::optional<StationReading> PhasorStreams::read_station(const History& history
                      : std::midpoint(first->sampled_load_mw, last->sampled_load_mw),
       .is_breaker_open = first->breaker ? std::optional(first->breaker->is_open) : std::nullopt,
       .is_adaptive = first->is_adaptive,
-      .has_alarm = (first->alarms & ~(wire::RELAY_ALARM_BREAKER_UNOBSERVED |
-                                      wire::RELAY_ALARM_TABLE_REJECTED)) != 0,
+      .has_alarm = (first->alarms &
+                    ~(wire::RELAY_ALARM_BREAKER_UNOBSERVED | wire::RELAY_ALARM_NEIGHBOUR_STOPPED |
+                      wire::RELAY_ALARM_TABLE_REJECTED)) != 0,
       .is_interpolated = exact == nullptr,
   };
 }

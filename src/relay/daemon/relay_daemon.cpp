@@ -52,8 +52,10 @@ RelayConfig make_relay_config(const NodeConfig& config) {
           .server_counts = config.server_counts};
 }
 
-RelayServices make_relay_services(const NodeConfig& config, BaselineFactory make_baseline) {
+RelayServices make_relay_services(const NodeConfig& config, BaselineFactory make_baseline,
+                                  const BusSubscriber& bus) {
   RelayServices services{.make_baseline = make_baseline};
+  services.get_watchdog_time = [&bus](FeederId feeder) { return bus.get_watchdog_time(feeder); };
   services.verify_signature = [current = CurrentConfig(config)](
                                   SignatureKind kind, std::string_view payload,
                                   std::string_view signature, std::uint32_t index) mutable {
@@ -108,7 +110,7 @@ class RelayDaemon {
         network_(config, clock.get_now().grid),
         disk_(config.data_directory, InputWaiter::interrupt_wait),
         settings_copy_(config.runtime_directory, FeederId{config.self.id.index}),
-        relay_(make_relay_config(config), make_relay_services(config, make_baseline),
+        relay_(make_relay_config(config), make_relay_services(config, make_baseline, bus_),
                to_relay_boot_id(to_index(generate_boot_id())),
                add_last_command(
                    config, settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout)))) {

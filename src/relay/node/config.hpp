@@ -45,6 +45,10 @@ struct RelayServices {
 
   std::shared_ptr<HostModelCache> model_cache;  ///< May be null.
   BaselineFactory make_baseline = nullptr;      ///< May be null.
+
+  /// When the relay of a feeder of this substation last had `RelayOutput::resets_watchdog`. May be
+  /// null.
+  std::function<GridTime(FeederId)> get_watchdog_time;
 };
 
 }  // namespace zomara

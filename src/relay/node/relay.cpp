@@ -9,6 +9,7 @@
 #include "common/core/prefetch.hpp"
 #include "common/core/steady_monitor.hpp"
 #include "common/protocol/island_summaries.hpp"
+#include "common/protocol/relay_watch.hpp"
 #include "relay/decision/protection.hpp"
 #include "relay/log/event_log.hpp"
 #include "relay/node/load_filter.hpp"
@@ -22,6 +23,9 @@
 
 namespace zomara {
 namespace {
+
+/// No table counts a relay that has been stopped for this long.
+constexpr Duration max_watchdog_age = 30s;
 
 constexpr std::int64_t samples_per_status = 15;
 /// A longer gap between samples can hide an outage of the breaker's device.
@@ -136,8 +140,9 @@ class Relay::Implementation {
 
     const NodeId destination = get_report_destination(concentrators_, breaker_index_, sample.time);
     output.report = {destination, make_report(now, sample)};
-    output.resets_watchdog = config_.options.backup_trip && output.report->report.is_adaptive &&
-                             output.report->report.protection.is_sample_valid;
+    output.resets_watchdog =
+        !config_.options.backup_trip ||
+        (output.report->report.is_adaptive && output.report->report.protection.is_sample_valid);
     send_status(sample.time, output);
   }
 
@@ -455,12 +460,27 @@ class Relay::Implementation {
     disk_writer_.start_write(now.monotonic, output.write);
   }
 
+  /// A relay that resumes after `PauseDetector::min_pause` does not size the loss that it has
+  /// missed. An earlier release never resets its watchdog, and so does not count as stopped.
+  bool is_watched_relay_stopped() const {
+    if (config_.options.backup_trip || !services_.get_watchdog_time) {
+      return false;
+    }
+    const std::size_t index =
+        get_watched_breaker(breaker_index_, config_.substation_feeders.size(), sample_time_);
+    const Duration age =
+        sample_time_ - services_.get_watchdog_time(config_.substation_feeders[index]);
+    return index != breaker_index_ && age > PauseDetector::min_pause && age < max_watchdog_age;
+  }
+
   std::uint8_t get_alarms(Now now) const {
     const bool is_sensor_healthy = !protection_.has_sensor_alarm();
     return (is_sensor_healthy ? wire::RELAY_ALARM_NONE : wire::RELAY_ALARM_SENSOR) |
            (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK
                                                   : wire::RELAY_ALARM_NONE) |
            (std::isnan(voltage_pu_) ? wire::RELAY_ALARM_VOLTAGE_MISSING : wire::RELAY_ALARM_NONE) |
+           (is_watched_relay_stopped() ? wire::RELAY_ALARM_NEIGHBOUR_STOPPED
+                                       : wire::RELAY_ALARM_NONE) |
            (unobserved_until_ ? wire::RELAY_ALARM_BREAKER_UNOBSERVED : wire::RELAY_ALARM_NONE) |
            (now.monotonic < rejection_alarm_end_ ? wire::RELAY_ALARM_TABLE_REJECTED
                                                  : wire::RELAY_ALARM_NONE) |

@@ -25,7 +25,8 @@ struct RelayOutput {
   Outbox messages;
   std::optional<BreakerCommand> command;
   std::vector<BackupCommand> backup_commands;
-  /// With backup trip, for a sample on which the relay could decide alone. See `TripVoter`.
+  /// With backup trip, for a sample on which the relay could decide alone: see `TripVoter`.
+  /// Otherwise for every sample, so that neighbours can report a relay that has stopped.
   bool resets_watchdog = false;
   /// Set by `handle_message` alone, for a message to pass on over the station bus.
   std::optional<StationKey> station_key;

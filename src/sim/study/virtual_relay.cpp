@@ -23,7 +23,12 @@ std::optional<std::uint32_t> VirtualRelay::find_shared_host() const {
 
 void VirtualRelay::start_process() {
   has_stale_sample_ = false;
-  relay_.emplace(config_, services_, to_relay_boot_id(get_random(StreamKind::process)()), disk_);
+  RelayServices services = services_;
+  services.get_watchdog_time = [this](FeederId feeder) {
+    return environment_.watchdog_times[to_index(feeder)];
+  };
+  relay_.emplace(config_, std::move(services), to_relay_boot_id(get_random(StreamKind::process)()),
+                 disk_);
   if (config_.options.has_backup_trip()) {
     const Feeder& feeder = (*environment_.scenario.grid)[config_.feeder];
     auto& layout = environment_.station_buses[feeder.substation];

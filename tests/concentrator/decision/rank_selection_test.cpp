@@ -36,6 +36,17 @@ TEST(SelectRank, ReservesSilentLoadWithinTheReachUntilItsTimeHasPassed) {
   EXPECT_EQ(select_rank(entries, {.target_mw = 40, .limit_mw = 44}).value().rank, 6);
 }
 
+TEST(SelectRank, ReplacesAStoppedRelayAndForbidsItTheReserve) {
+  auto entries = make_entries({silent, available, available, available});
+  entries[0].is_stopped = true;
+  const CutRequest request{.target_mw = 30, .limit_mw = 33, .reach_mw = 25};
+  const CutSelection selection = select_rank(entries, request).value();
+  EXPECT_EQ(selection.rank, 4);
+  EXPECT_THAT(selection.stuck, testing::ElementsAre(FeederId{0}));
+  entries[0].was_in_round = true;
+  EXPECT_EQ(select_rank(entries, request).value().rank, 3);
+}
+
 TEST(SelectRank, CoversAMissingSubstationAndReplacesItWithinTheLimit) {
   auto entries = make_entries({available, available, available, available});
   entries[0].is_missing = true;

@@ -129,6 +129,26 @@ TEST_F(ShedLedgerTest, ARelayThatReceivesNoSummaryIsSilentThoughItReports) {
   EXPECT_EQ(get_entry().state, FeederState::available);
 }
 
+TEST_F(ShedLedgerTest, ARelayIsStoppedWhileANeighbourReportsThatAndItIsUnheard) {
+  reading.set_reporters(2);
+  reading.set_operable_breakers(0);
+  report_for(280ms);
+  EXPECT_EQ(get_entry().state, FeederState::late);
+  reading.set_stopped_breakers(1);
+  report_for(20ms);
+  reading.set_stopped_breakers(0);
+  report_for(480ms);
+  EXPECT_EQ(get_entry().state, FeederState::silent);
+  EXPECT_TRUE(get_entry().is_stopped);
+  report_for(20ms);
+  EXPECT_FALSE(get_entry().is_stopped);
+
+  reading.set_stopped_breakers(1);
+  reading.set_reporters(3);
+  report_for(20ms);
+  EXPECT_FALSE(get_entry().is_stopped);
+}
+
 TEST_F(ShedLedgerTest, AnOperatorsOpeningIsNoPartOfTheCut) {
   reading.set_switched_breakers(1);
   reading.set_open_breakers(1);

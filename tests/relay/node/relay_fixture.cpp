@@ -31,7 +31,9 @@ void RelayFixture::restart_relay() {
           },
       .parse_model = [](const std::string&,
                         std::string_view content) { return parse_response_model(content); },
-      .make_baseline = make_rocof_scheme};
+      .make_baseline = make_rocof_scheme,
+      .get_watchdog_time =
+          [this](FeederId feeder) { return watchdog_times.at(to_index(feeder) - first_feeder); }};
   relay.emplace(config, std::move(services), BootId{++boot_count_}, disk);
 }
 

@@ -53,6 +53,7 @@ class RelayFixture : public testing::Test {
   std::uint64_t untimed_openings = 0;
   std::uint64_t interrupted_breakers = 0;
   std::uint64_t unobserved_breakers = 0;
+  std::vector<GridTime> watchdog_times{4};  ///< By breaker.
   DiskContents disk;
   DiskMode disk_mode = DiskMode::working;
   std::optional<DiskWrite> write_in_flight;
