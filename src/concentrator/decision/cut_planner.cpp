@@ -37,6 +37,9 @@ constexpr Duration order_hold_time = 2s;
 /// The balance needs about this long to halve a wide error.
 constexpr double correction_time_s = 1.2;
 
+/// A feeder that a round has excluded as unheard is added if it is heard within this time.
+constexpr int readmission_count = count_samples(200ms);
+
 /// Unread breakers open over about this many samples.
 constexpr int unread_spread_count = count_samples(500ms);
 
@@ -325,15 +328,16 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
   unread_load_ = sum_unread_load(entries, request.reach_mw);
   load_error_mw_ = sum_load_error_mw(entries);
   const SampleIndex newest = estimator.get_newest_index();
+  const CutProgress progress = sum_progress(entries, request.reach_mw);
   // The next feeder is so large that the cut would pass the tolerance with it, and misses it
   // without.
-  const bool is_blocked = is_under_shed(sum_progress(entries, request.reach_mw).possible_mw,
-                                        std::min(request.target_mw, request.limit_mw)) &&
-                          !select_rank(entries, request);
+  const bool is_blocked =
+      is_under_shed(progress.possible_mw, std::min(request.target_mw, request.limit_mw)) &&
+      !select_rank(entries, request);
   if (newest >= evaluated_index_ + evaluation_period_count) {
     // Every concentrator evaluates the same samples.
     evaluated_index_ = newest - newest % evaluation_period_count;
-    const double shed_mw = sum_progress(entries, request.reach_mw).expected_mw;
+    const double shed_mw = progress.expected_mw;
     measure_top_up(estimator, {shed_mw, is_blocked ? 0 : std::max(0.0, request.target_mw - shed_mw),
                                add_batteries(newest - max_need_window_count,
                                              list_feeders(newest - max_need_window_count))});
@@ -344,6 +348,14 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
     request.limit_mw =
         std::max(request.limit_mw, incident_.net.mean_mw + schedule_.get_safe_surplus_mw(inertia));
     is_top_up = true;
+  }
+  // After a fault, a split or an earlier loss, cut-off relays keep less well to their reach.
+  const bool is_reach_reliable = incident_.is_clear && !begins_with_split(estimator, incident_);
+  if (excluding_round_ && newest - excluding_round_->index <= readmission_count) {
+    request.excluding_rank = excluding_round_->rank;
+  } else if (progress.expected_mw < request.relief_mw && request.reach_mw && is_reach_reliable &&
+             is_relief_blocked(entries, request, incident_.net)) {
+    request.excluding_rank = 0;
   }
   // Most samples need no round, and so no bound.
   if (!select_rank(entries, request)) {
@@ -366,6 +378,9 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
   }
   if (!selection) {
     return std::nullopt;
+  }
+  if (request.excluding_rank) {
+    excluding_round_ = {std::max(selection->rank, *request.excluding_rank), newest};
   }
   wire::IncidentSummary summary = make_summary(*selection);
   wire::ShedRound& round = *summary.mutable_round();

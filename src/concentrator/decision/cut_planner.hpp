@@ -49,6 +49,12 @@ class CutPlanner {
     std::optional<SampleIndex> unseen_onset;  ///< As in `ShedSoFar`.
   };
 
+  /// The newest round that had a `CutRequest::excluding_rank`.
+  struct ExcludingRound {
+    std::uint32_t rank = 0;
+    SampleIndex index = 0;
+  };
+
   /// Whether the released deficit is still to be shed.
   bool is_deficit_due(const DeficitEstimator& estimator) const;
   /// `shed_mw` has opened or is opening, with the batteries' relief.
@@ -68,6 +74,7 @@ class CutPlanner {
   IncidentAccount account_;
   IncidentDeficit incident_;
   std::optional<TopUp> top_up_;
+  std::optional<ExcludingRound> excluding_round_;
   SampleIndex release_index_ = 0;
   SampleIndex evaluated_index_ = 0;
   /// From a sample until its round reaches the relays, if that takes as long as the readings did.

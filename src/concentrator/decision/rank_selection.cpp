@@ -38,13 +38,25 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
     late_mw += entry.state == FeederState::late ? std::max(entry.load_mw, 0.0F) : 0;
   }
   const bool includes_late_relays = late_mw <= request.max_late_mw.value_or(late_mw);
+  const std::uint32_t excluding_rank = request.excluding_rank.value_or(0);
+  // Whether a round must not count on `entry`, which follows `position_mw` of other entries.
+  const auto is_excluded = [&](const LedgerEntry& entry, double position_mw) {
+    const bool is_unheard = entry.state == FeederState::late ||
+                            (entry.state == FeederState::available && entry.is_missing);
+    return entry.state == FeederState::silent || entry.state == FeederState::stuck ||
+           entry.is_overdue || (entry.state == FeederState::late && !includes_late_relays) ||
+           (is_unheard && request.excluding_rank && request.reach_mw &&
+            !is_within_reach(entry, position_mw, *request.reach_mw));
+  };
   CutSelection selection;
-  for (const LedgerEntry& entry : entries) {
-    if (entry.state != FeederState::available &&
-        !(entry.state == FeederState::late && includes_late_relays)) {
+  std::uint32_t max_rank = excluding_rank;
+  for (double end_mw = 0; const LedgerEntry& entry : entries) {
+    const double load_mw = std::max(entry.load_mw, 0.0F);
+    const double position_mw = std::exchange(end_mw, end_mw + load_mw);
+    if ((entry.state != FeederState::available && entry.state != FeederState::late) ||
+        is_excluded(entry, position_mw)) {
       continue;
     }
-    const double load_mw = std::max(entry.load_mw, 0.0F);
     const double expected_mw = progress.expected_mw + (entry.is_dependable() ? entry.load_mw : 0);
     const double possible_mw =
         progress.possible_mw + (entry.is_dependable() ? entry.load_mw : load_mw);
@@ -54,23 +66,29 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
     // A feeder that has begun to export opens only on the way to one that does not.
     const bool is_needed = progress.expected_mw + load_mw / 2 < request.target_mw &&
                            (possible_mw <= request.limit_mw || is_for_relief);
-    if (!is_needed && !(entry.rank < opened_rank && possible_mw <= request.order_limit_mw)) {
+    const bool is_for_order = (entry.rank < opened_rank && possible_mw <= request.order_limit_mw) ||
+                              (entry.rank < excluding_rank && entry.is_dependable() &&
+                               expected_mw <= request.order_limit_mw);
+    if (!is_needed && !is_for_order) {
+      max_rank = std::min(max_rank, entry.rank - 1);
       break;
     }
     progress.possible_mw = possible_mw;
     progress.expected_mw = expected_mw;
-    if (entry.load_mw > 0 || entry.rank < opened_rank) {
+    if (entry.load_mw > 0 || entry.rank < std::max(opened_rank, excluding_rank)) {
       selection.rank = entry.rank;
       selection.expected_mw = progress.expected_mw;
+      selection.possible_mw = progress.possible_mw;
     }
   }
   if (selection.rank == 0) {
     return std::nullopt;
   }
-  for (const LedgerEntry& entry : entries) {
-    if (entry.rank <= selection.rank &&
-        (entry.state == FeederState::silent || entry.state == FeederState::stuck ||
-         entry.is_overdue || (entry.state == FeederState::late && !includes_late_relays))) {
+  // A live round supersedes every lower one.
+  selection.rank = std::max(selection.rank, max_rank);
+  for (double end_mw = 0; const LedgerEntry& entry : entries) {
+    const double position_mw = std::exchange(end_mw, end_mw + std::max(entry.load_mw, 0.0F));
+    if (entry.rank <= selection.rank && is_excluded(entry, position_mw)) {
       selection.excluded.push_back(entry.feeder);
       if (entry.state == FeederState::stuck || entry.state == FeederState::opening ||
           entry.is_stopped) {
@@ -81,6 +99,22 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
   std::ranges::sort(selection.excluded);
   std::ranges::sort(selection.stuck);
   return selection;
+}
+
+bool is_relief_blocked(std::span<const LedgerEntry> entries, const CutRequest& request,
+                       const PowerEstimate& net) {
+  const std::optional<CutSelection> relief =
+      select_rank(entries, {.target_mw = request.relief_mw,
+                            .limit_mw = std::numeric_limits<double>::infinity(),
+                            .reach_mw = request.reach_mw});
+  // The estimate's error shrinks within a few samples, and the unheard load does not.
+  if (!relief || relief->possible_mw <= add_tolerance(net.mean_mw)) {
+    return false;
+  }
+  const std::optional<CutSelection> selection = select_rank(entries, request);
+  return is_under_shed(
+      selection ? selection->expected_mw : sum_progress(entries, request.reach_mw).expected_mw,
+      net.mean_mw + 2 * net.sigma_mw);
 }
 
 wire::IncidentSummary make_summary(const CutSelection& selection) {

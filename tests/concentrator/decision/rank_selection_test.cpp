@@ -68,6 +68,40 @@ TEST(SelectRank, OnlyUnheardLoadPassesTheLimitAndOnlyUntilRelief) {
   EXPECT_EQ(select_rank(entries, request).value().rank, 3);
 }
 
+TEST(SelectRank, ExcludesUnheardFeedersOnlyBeyondTheReach) {
+  auto entries = make_entries({late, available, late, available, available, available});
+  entries[3].is_missing = true;
+  CutRequest request{.target_mw = 30, .limit_mw = 40, .reach_mw = 20};
+  EXPECT_EQ(select_rank(entries, request).value().expected_mw, 10);
+  request.excluding_rank = 0;
+  const CutSelection selection = select_rank(entries, request).value();
+  EXPECT_EQ(selection.expected_mw, 30);
+  EXPECT_THAT(selection.excluded, testing::ElementsAre(FeederId{2}, FeederId{3}));
+}
+
+TEST(SelectRank, AddsAnExcludedFeederThatIsHeardAgainToTheRankOfTheLiveRound) {
+  const auto entries = make_entries({pending, opening, available, late, opening, available});
+  CutRequest request{.limit_mw = 30, .order_limit_mw = 30, .reach_mw = 20, .excluding_rank = 5};
+  const CutSelection selection = select_rank(entries, request).value();
+  EXPECT_EQ(selection.rank, 5);
+  EXPECT_THAT(selection.excluded, testing::ElementsAre(FeederId{3}));
+  request.order_limit_mw = 29;
+  EXPECT_FALSE(select_rank(entries, request));
+}
+
+TEST(IsReliefBlocked, OnlyByUnheardLoadThatEvenAnExactEstimateCannotTolerate) {
+  const auto is_blocked = [](std::size_t late_count, double limit_mw) {
+    std::vector<FeederState> states(150, available);
+    std::fill_n(states.begin(), late_count, late);
+    return is_relief_blocked(
+        make_entries(states),
+        {.target_mw = 1000, .limit_mw = limit_mw, .relief_mw = 950, .reach_mw = 850}, {1000, 5});
+  };
+  EXPECT_FALSE(is_blocked(10, 900));
+  EXPECT_FALSE(is_blocked(16, 1080));
+  EXPECT_TRUE(is_blocked(18, 1080));
+}
+
 TEST(SelectRank, ReplacesAStuckBreakerAtOnce) {
   const auto entries = make_entries({open, stuck, available, available});
   EXPECT_EQ(select_rank(entries, {.target_mw = 20, .limit_mw = 22, .reach_mw = 20}).value().rank,
