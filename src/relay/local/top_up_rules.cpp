@@ -94,6 +94,13 @@ bool shows_missed_shed(const RuleContext& context, double remainder_mw, double s
            context.measure_imbalance_mw(last - check_count, last) > unshed_mw));
 }
 
+/// Checks keep the phase of the last loss that the relay has sized. If the newest disturbance is a
+/// further loss, a fleet replaces the relay after that one's deadline, and its openings show later.
+bool may_fleet_be_replacing(const RuleContext& context) {
+  const SampleIndex age = context.now - context.bus.get_disturbance().onset_index + 1;
+  return age > CutOffContract::held_count && age <= check_count + CutOffContract::overdue_count;
+}
+
 }  // namespace
 
 std::optional<RuleResult> apply_top_up_rule(const RuleContext& context) {
@@ -105,6 +112,9 @@ std::optional<RuleResult> apply_top_up_rule(const RuleContext& context) {
   // A fleet replaces silent relays within the first check.
   if (incident.state == LocalState::idle || (now - loss.onset_index + 1) % check_count != 0 ||
       now - first < check_count * 4 / 7 || (is_first && incident.state != LocalState::standalone)) {
+    return std::nullopt;
+  }
+  if (incident.state == LocalState::following && may_fleet_be_replacing(context)) {
     return std::nullopt;
   }
   // The window would count load that others have opened since, unless its taper hides that.
