@@ -266,6 +266,12 @@ CutRequest CutPlanner::request_deficit(const DeficitEstimator& estimator,
   } else {
     request.target_mw += sum_stuck_run_mw(entries);
   }
+  // Where neighbours report the relays that have stopped, the reserved ones run, and will open.
+  if (progress.reserved_mw > 0 && progress.reserved_mw < 2 * tolerable_mw &&
+      request.relief_mw > 0 && std::ranges::any_of(entries, &LedgerEntry::is_stopped)) {
+    request.target_mw = std::min(
+        request.target_mw, std::max(request.relief_mw, request.target_mw - progress.reserved_mw));
+  }
   return request;
 }
 

@@ -43,8 +43,11 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
   const auto is_excluded = [&](const LedgerEntry& entry, double position_mw) {
     const bool is_unheard = entry.state == FeederState::late ||
                             (entry.state == FeederState::available && entry.is_missing);
+    // The order is not promised for a relay that has resumed, and it has been replaced.
+    const bool has_resumed = entry.is_stopped && entry.state == FeederState::available;
     return entry.state == FeederState::silent || entry.state == FeederState::stuck ||
-           entry.is_overdue || (entry.state == FeederState::late && !includes_late_relays) ||
+           (has_resumed && entry.rank < opened_rank) || entry.is_overdue ||
+           (entry.state == FeederState::late && !includes_late_relays) ||
            (is_unheard && request.excluding_rank && request.reach_mw &&
             !is_within_reach(entry, position_mw, *request.reach_mw));
   };

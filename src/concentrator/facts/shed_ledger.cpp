@@ -383,7 +383,10 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
   entry.state = may_retry(now, record, to_sample_time(first_index))
                     ? FeederState::available
                     : classify_closed_feeder(now, record, substation);
-  entry.is_stopped = entry.state == FeederState::silent && is_relay_stopped(now, record);
+  entry.is_stopped =
+      entry.state == FeederState::available
+          ? now - record.stopped_time < ShedSchedule::standalone_count * sample_period
+          : is_relay_stopped(now, record);
   entry.is_unread = now - substation.arrival_time > report_timeout_;
   // One lost datagram must not add a round to one that is under way.
   entry.is_missing =

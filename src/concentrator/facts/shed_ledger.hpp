@@ -37,7 +37,7 @@ struct LedgerEntry {
   bool was_in_round = false;  ///< A round has counted it since its breaker was last read.
   bool is_overdue = false;    ///< It should have answered a round by now, so no other may cover it.
   bool is_reporting = false;  ///< Its own relay is heard.
-  bool is_stopped = false;    ///< Its own relay has crashed or is paused, so it sizes no loss.
+  bool is_stopped = false;    ///< Its relay has crashed or paused just now, so it sizes no loss.
   bool is_moving = false;     ///< It is opening, or its opening is still in the phasor filter.
   bool has_acted_alone = false;    ///< Its relay has commanded it, and was not known to follow.
   bool is_recent_opening = false;  ///< That has just happened.

@@ -47,6 +47,14 @@ TEST(SelectRank, ReplacesAStoppedRelayAndForbidsItTheReserve) {
   EXPECT_EQ(select_rank(entries, request).value().rank, 3);
 }
 
+TEST(SelectRank, DoesNotOpenAResumedRelayForTheOrder) {
+  auto entries = make_entries({available, available, open});
+  entries[0].is_stopped = entries[2].is_recent_opening = true;
+  const CutSelection selection = select_rank(entries, {.order_limit_mw = 99}).value();
+  EXPECT_EQ(selection.rank, 2);
+  EXPECT_THAT(selection.stuck, testing::ElementsAre(FeederId{0}));
+}
+
 TEST(SelectRank, CoversAMissingSubstationAndReplacesItWithinTheLimit) {
   auto entries = make_entries({available, available, available, available});
   entries[0].is_missing = true;

@@ -147,6 +147,11 @@ TEST_F(ShedLedgerTest, ARelayIsStoppedWhileANeighbourReportsThatAndItIsUnheard) 
   reading.set_reporters(3);
   report_for(20ms);
   EXPECT_FALSE(get_entry().is_stopped);
+  reading.set_stopped_breakers(0);
+  reading.set_operable_breakers(1);
+  report_for(1s);
+  EXPECT_EQ(get_entry().state, FeederState::available);
+  EXPECT_TRUE(get_entry().is_stopped);
 }
 
 TEST_F(ShedLedgerTest, AnOperatorsOpeningIsNoPartOfTheCut) {

@@ -23,7 +23,7 @@ TEST(SilentLoadStudy, ReplacesStoppedRelaysBeforeTheDeadlineOfCutOffOnes) {
                {at_s = 3, type = 'pause', relays = 'rank:16-38', duration_s = 0.6},
                {at_s = 3, type = 'isolate', relays = 'rank:39-44'},
                {at_s = 3, type = 'unit_trip', unit = 'G01'}])",
-                       1.09 * 170);
+                       1.04 * 170);
 }
 
 /// The four substations have over a fifth of the cut, and less within the reach.
