@@ -55,11 +55,19 @@ void BusGraph::fill_missing_values(std::span<float> values) const {
       total += values[bus];
     }
   }
+  // One sweep is exact for any other bus.
+  std::vector<std::size_t> adjacent_missing_buses;
+  std::ranges::copy_if(missing_buses, std::back_inserter(adjacent_missing_buses),
+                       [&](std::size_t bus) {
+                         return std::ranges::any_of(neighbors_[bus], [&](const Neighbor& neighbor) {
+                           return std::isnan(values[neighbor.bus]);
+                         });
+                       });
   for (const std::size_t bus : missing_buses) {
     values[bus] = total / std::max<std::size_t>(1, values.size() - missing_buses.size());
   }
   for (int sweep = 0; sweep < sweep_count; ++sweep) {
-    for (const std::size_t bus : missing_buses) {
+    for (const std::size_t bus : sweep == 0 ? missing_buses : adjacent_missing_buses) {
       float sum = 0;
       float weight = 0;
       for (const Neighbor& neighbor : neighbors_[bus]) {
