@@ -24,6 +24,8 @@ had saved that. They now wait until a majority has.
 **Cost.** Two optional keys in member.toml, and one more round of queries before such a founding serves. If a member that was declared lost returns
 with a later log while another stays away, the store needs a second `start-without`, which then loses nothing.
 
+`check_store_history.py` demanded `store_rolled_back` after every such command. It now accepts its absence if every confirmed write is still there.
+
 **Limit.** If an empty or old disk joins the minority first, they are a majority, and serve with a loss mark, as the command asked.
 
 **Tests.** `HistoryRules.MajorityThatKeptServingOutranksAMinorityThatNeverServed`, `HistoryRules.LaterLogDoesNotJoinAMinorityThatHasNotServed`, and

@@ -12,10 +12,11 @@ to a step, lowers the level from which the next rise is measured. An island's on
 
 Studies of that island, with the restore 1 to 42 s after the start:
 
-| Ramp to 12 MW | Nadir in Hz |
-|---|---|
-| 300, 600, 900 (twice) and 1,500 s | 59.92 to 59.96 |
-| 2,400 s | 59.67 |
+| Ramp to 12 MW | Nadir before, in Hz | Now |
+|---|---|---|
+| 300 s | 59.96 | 59.96 |
+| 600, 900 (twice) and 1,500 s | 59.52 to 59.73 | 59.92 to 59.95 |
+| 2,400 s | 59.47 | 59.67 |
 
 **What failed.** A timeout of 3 or 5 times the mean gave the same nadirs. But units that a black start had synchronized at 0 MW then still counted as
 starting 40 s later, so each step shrank to one feeder, and `RebuildsTheGridAfterATotalBlackout` did not finish.

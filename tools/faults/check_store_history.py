@@ -74,6 +74,8 @@ class StoreHistory:
         self.backups: list[tuple[str, set[str]]] = []
         # After an accepted loss: the writes that must survive it.
         self.retained_ids: set[str] | None = None
+        # A minority's start is abandoned, with no loss, if a later log returns before it serves.
+        self.may_avoid_loss = False
 
     def send_request(self, path: str, body: Document | None = None) -> Document:
         responses: list[Document] = []
@@ -160,7 +162,7 @@ class StoreHistory:
         omitted, options = self.draw_minority(), []
         if self.random.random() < 0.3:
             omitted, options = sorted(set(self.members) - set(omitted)), ["--accept-data-loss"]
-            self.retained_ids = set()
+            self.retained_ids, self.may_avoid_loss = set(), True
         remaining = sorted(set(self.members) - set(omitted))
         print_log_entry(type="start-without", hosts=omitted, options=options)
         self.testbed.start_hosts(remaining)
@@ -231,20 +233,26 @@ class StoreHistory:
             if expected_ids is None:
                 expected_ids = self.get_expected_ids()
             assert expected_ids <= found_ids, f"lost {sorted(expected_ids - found_ids)[:10]}"
+            has_avoided_loss = self.may_avoid_loss and self.get_expected_ids() <= found_ids
             self.lost_ids = set(self.writer.confirmed_ids) - found_ids
-        self.check_alarm()
+        self.check_alarm(has_avoided_loss)
 
-    def check_alarm(self) -> None:
+    def check_alarm(self, has_avoided_loss: bool) -> None:
         def has_alarm() -> bool:
             return any(alarm["id"] == ALARM_ID for alarm in self.send_request("/alarms")["items"])
 
         if self.retained_ids is None:
             assert not has_alarm(), f"{ALARM_ID} without an accepted loss"
             return
-        wait_until(f"{ALARM_ID} after an accepted loss", has_alarm, 5)
+        self.retained_ids, self.may_avoid_loss = None, False
+        try:
+            wait_until(f"{ALARM_ID} after an accepted loss", has_alarm, 5)
+        except TimeoutError:
+            if has_avoided_loss:
+                return
+            raise
         command = ["alarms", "--acknowledge", ALARM_ID]
         wait_until("the alarm ends", lambda: self.testbed.run_command(*command) and not has_alarm())
-        self.retained_ids = None
 
     def run_round(self) -> None:
         step = self.random.choice(
