@@ -38,7 +38,6 @@ std::optional<std::string> Notifier::take_request(Now now) {
   const CoordinatorStatus status = coordinator_.get_status(now);
   if (status.leader_index) {
     leaderless_deadline_ = now.monotonic + election_timeout;
-    leaderless_alarms_.clear();
   } else if (!leaderless_deadline_) {
     leaderless_deadline_ = now.monotonic + startup_timeout;
   }
@@ -51,13 +50,14 @@ std::optional<std::string> Notifier::take_request(Now now) {
     return std::nullopt;
   }
   next_attempt_time_ = now.monotonic + poll_period;
-  is_event_committed_ = status.is_leader;
-  if (status.is_leader) {
+  event_in_flight_ = status.leader_index ? find_leaderless_clearing(now.grid) : std::nullopt;
+  is_event_committed_ = status.is_leader && !event_in_flight_;
+  if (is_event_committed_) {
     event_in_flight_ = find_committed_event(now.grid);
     if (!event_in_flight_) {
       coordinator_.get_server_monitor().webhook_alarm.clear();
     }
-  } else if (now.monotonic > *leaderless_deadline_) {
+  } else if (!status.leader_index && now.monotonic > *leaderless_deadline_) {
     event_in_flight_ = find_leaderless_event();
   }
   const CoordinatorConfig& config = coordinator_.get_config();
@@ -80,7 +80,11 @@ void Notifier::handle_result(Now now, const std::string& error) {
   }
   next_attempt_time_ = now.monotonic;
   if (!is_event_committed_) {
-    leaderless_alarms_.insert(event.alarm.id);
+    if (event.is_raised) {
+      leaderless_alarms_.emplace(event.alarm.id, event.alarm);
+    } else {
+      leaderless_alarms_.erase(event.alarm.id);
+    }
     return;
   }
   stored::DeliveryMark mark;
@@ -111,6 +115,20 @@ std::optional<AlarmEvent> Notifier::find_leaderless_event() const {
     if (explains_missing_leader(alarm) && alarm.severity <= min_severity_ &&
         !leaderless_alarms_.contains(alarm.id)) {
       return AlarmEvent{alarm, alarm.raised_time, true};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<AlarmEvent> Notifier::find_leaderless_clearing(GridTime now) {
+  for (auto& [id, sent_alarm] : leaderless_alarms_) {
+    const auto is_active = [&id = id](const Alarm& alarm) {
+      return alarm.id == id && alarm.is_active();
+    };
+    if (std::ranges::none_of(coordinator_.get_alarms(), is_active)) {
+      // Each attempt has the same time, which is part of the event's id.
+      sent_alarm.cleared_time = sent_alarm.is_active() ? now : sent_alarm.cleared_time;
+      return AlarmEvent{sent_alarm, sent_alarm.cleared_time, false};
     }
   }
   return std::nullopt;

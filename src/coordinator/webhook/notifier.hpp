@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "coordinator/node/coordinator.hpp"
@@ -26,14 +26,16 @@ class Notifier {
  private:
   std::optional<AlarmEvent> find_committed_event(GridTime now);
   std::optional<AlarmEvent> find_leaderless_event() const;
+  /// The leader may never have had the alarms that this coordinator sent while it knew none.
+  std::optional<AlarmEvent> find_leaderless_clearing(GridTime now);
 
   Coordinator& coordinator_;
   AlarmSeverity min_severity_;
   stored::WebhookProgress progress_;
   std::optional<AlarmEvent> event_in_flight_;
   bool is_event_committed_ = false;
-  /// The ids of the alarms that were sent since this coordinator last knew a leader.
-  std::set<std::string> leaderless_alarms_;
+  /// By id, the alarms that this coordinator sent while it knew no leader, and has not cleared.
+  std::map<std::string, Alarm> leaderless_alarms_;
   std::optional<MonotonicTime> leaderless_deadline_;
   MonotonicTime next_attempt_time_;
   int failure_count_ = 0;

@@ -169,15 +169,29 @@ TEST(WebhookConfig, RefusesBadValues) {
   }
 }
 
-using KnownIssueWebhook = Webhook;
-
-/// The leader commits tables throughout. The follower should send nothing, or also the clearing.
-TEST_F(KnownIssueWebhook, CutOffFollowerRaisesAnAlarmThatNeverClears) {
+/// The leader commits tables throughout.
+TEST_F(Webhook, CutOffFollowerClearsItsAlarmWhenItReconnects) {
   enable_webhook(AlarmSeverity::critical);
   TestNode& follower = nodes[(get_leader_index() + 1) % nodes.size()];
   follower.store_link = StoreLink::loses_requests;
   deliver_for(15s);
   follower.store_link = StoreLink::connected;
+  deliver_for(60s);
+  EXPECT_THAT(events, ElementsAre("table_stale raised", "table_stale cleared"));
+}
+
+using KnownIssueWebhook = Webhook;
+
+/// The follower's next process should send the clearing.
+TEST_F(KnownIssueWebhook, CutOffFollowerThatRestartsNeverClearsItsAlarm) {
+  enable_webhook(AlarmSeverity::critical);
+  const std::size_t index = (get_leader_index() + 1) % nodes.size();
+  nodes[index].store_link = StoreLink::loses_requests;
+  deliver_for(15s);
+  notifiers.at(index).reset();
+  restart_node(index);
+  nodes[index].store_link = StoreLink::connected;
+  notifiers.at(index).emplace(*nodes[index].coordinator, AlarmSeverity::critical);
   deliver_for(60s);
   EXPECT_THAT(events, ElementsAre("table_stale raised"));
 }
