@@ -277,7 +277,9 @@ void FleetMonitor::advance_decision(GridTime now, Outbox& outbox) {
     return;
   }
   bool has_new_frame = false;
-  while (std::optional<GridFrame> frame = frames_.take_frame(now, ledger_)) {
+  const bool is_urgent =
+      std::ranges::any_of(islands_.get_monitors(), &IslandMonitor::is_awaiting_cut);
+  while (std::optional<GridFrame> frame = frames_.take_frame(now, ledger_, is_urgent)) {
     record_frame(now, frame->missed_count);
     ledger_.set_frame_index(frame->buses.index);
     islands_.add_frame(std::move(*frame));

@@ -46,6 +46,7 @@ class IslandMonitor {
   bool is_disturbed() const {
     return estimator_.has_samples() && planner_.is_disturbed(estimator_);
   }
+  bool is_awaiting_cut() const { return is_disturbed() && !planner_.has_cut(); }
   bool has_machine() const;
   const SplitDetector& get_detector() const { return detector_; }
   bool has_loss_before(SampleIndex index) const { return planner_.has_loss_before(index); }

@@ -21,6 +21,9 @@ constexpr int travel_count = count_samples(60ms);
 /// their host or this one has stalled, and their readings may follow in a burst.
 constexpr std::size_t sources_per_stopped_one = 8;
 
+/// A disturbance slows every host at once, so the readings after a quorum get this long.
+constexpr Duration quorum_grace_time = 2ms;
+
 /// What a relay that is heard again reveals is no change of the grid. Frames take it in with this
 /// time constant, which the balance follows as its usual drift.
 constexpr int offset_fade_count = count_samples(60s);
@@ -71,6 +74,7 @@ FrameBuilder::FrameBuilder(const Grid& grid)
       slots_(count_samples(overload_report_delay_limit) + 2),
       substations_(grid.substations.size()),
       voltages_pu_(grid.buses.size(), NAN),
+      online_units_(grid.units.size()),
       reading_delays_(grid.substations.size()),
       meter_delays_(grid.units.size()) {}
 
@@ -90,6 +94,7 @@ FrameBuilder::Slot* FrameBuilder::find_slot(GridTime now, SampleIndex index) {
     slot.meters.assign(grid_->units.size(), {});
     slot.substation_count = slot.robust_count = slot.meter_count = 0;
     slot.late_reading_count = slot.late_meter_count = 0;
+    slot.quorum_time.reset();
   }
   return index == slot.index ? &slot : nullptr;
 }
@@ -127,6 +132,9 @@ void FrameBuilder::add_reading(GridTime now, std::size_t part,
     ++slot->substation_count;
     reading_delays_.add_delay(reading.substation(), now - to_sample_time(slot->index),
                               slot->late_reading_count);
+    if (!slot->quorum_time && has_quorum(*slot)) {
+      slot->quorum_time = now;
+    }
   }
 }
 
@@ -143,7 +151,10 @@ bool FrameBuilder::add_meter_reading(GridTime now, UnitId unit, const wire::Mete
       ++slot->meter_count;
       meter_delays_.add_delay(to_index(unit), now - to_sample_time(slot->index),
                               slot->late_meter_count);
-      sample.is_online = reading.is_online();
+      if (online_units_[to_index(unit)] && !reading.is_online()) {
+        trip_index_ = std::max(trip_index_, slot->index);
+      }
+      sample.is_online = online_units_[to_index(unit)] = reading.is_online();
       sample.offset_mw = reading.offset_mw();
       sample.energy_mwh = reading.has_energy_mwh() ? reading.energy_mwh() : NAN;
       sample.has_trip_command = reading.has_trip_command();
@@ -177,6 +188,18 @@ bool FrameBuilder::is_complete(const Slot& slot) const {
   };
   return earlier != nullptr && has_all(&Slot::substation_count) && has_all(&Slot::robust_count) &&
          has_all(&Slot::meter_count);
+}
+
+/// Whether the fault budget explains the substations of the previous frame that `slot` lacks.
+bool FrameBuilder::has_quorum(const Slot& slot) const {
+  return slot.substation_count + taken_substation_count_ / sources_per_stopped_one >=
+         taken_substation_count_;
+}
+
+bool FrameBuilder::is_nearly_complete(GridTime now, const Slot& slot) const {
+  return slot.quorum_time && has_quorum(slot) && now >= *slot.quorum_time + quorum_grace_time &&
+         now >= to_sample_time(slot.index) +
+                    std::max(reading_delays_.get_usual_delay(), meter_delays_.get_usual_delay());
 }
 
 GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) {
@@ -246,7 +269,8 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
   return frame;
 }
 
-std::optional<GridFrame> FrameBuilder::take_frame(GridTime now, const ShedLedger& ledger) {
+std::optional<GridFrame> FrameBuilder::take_frame(GridTime now, const ShedLedger& ledger,
+                                                  bool is_urgent) {
   const Duration wait = std::max(reading_delays_.get_wait(), meter_delays_.get_wait());
   for (SampleIndex index =
            std::max(taken_index_ + 1, to_sample_index(now) - std::ssize(slots_) + 2);
@@ -254,15 +278,16 @@ std::optional<GridFrame> FrameBuilder::take_frame(GridTime now, const ShedLedger
     const Slot& slot = slots_[index % std::ssize(slots_)];
     const bool has_readings = slot.index == index && slot.substation_count > 0;
     const bool is_overdue = now > to_sample_time(index) + wait + sample_period / 2;
-    if (!is_overdue && !(has_readings && is_complete(slot))) {
+    const bool is_ready =
+        has_readings && (is_complete(slot) ||
+                         ((is_urgent || index <= trip_index_) && is_nearly_complete(now, slot)));
+    if (!is_overdue && !is_ready) {
       return std::nullopt;
     }
     if (has_readings) {
       GridFrame frame = build_frame(slot, ledger);
-      const bool is_partial =
-          slot.substation_count + taken_substation_count_ / sources_per_stopped_one <
-          taken_substation_count_;
-      frame.missed_count = taken_index_ == 0 ? 0 : index - taken_index_ - (is_partial ? 0 : 1);
+      frame.missed_count =
+          taken_index_ == 0 ? 0 : index - taken_index_ - (has_quorum(slot) ? 1 : 0);
       taken_index_ = index;
       taken_substation_count_ = slot.substation_count;
       reading_delays_.decay_delays();

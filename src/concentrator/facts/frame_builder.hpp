@@ -60,7 +60,9 @@ class FrameBuilder {
   bool add_meter_reading(GridTime now, UnitId unit, const wire::MeterReading& reading);
 
   /// Returns the next frame, once it is complete or its missing readings are overdue.
-  std::optional<GridFrame> take_frame(GridTime now, const ShedLedger& ledger);
+  /// If `is_urgent`, or if a meter shows a trip, the last few readings get only their usual delay.
+  std::optional<GridFrame> take_frame(GridTime now, const ShedLedger& ledger,
+                                      bool is_urgent = false);
 
   /// In the newest frame, or NaN.
   float get_voltage_pu(BusId bus) const { return voltages_pu_[to_index(bus)]; }
@@ -96,6 +98,7 @@ class FrameBuilder {
     std::size_t meter_count = 0;
     std::size_t late_reading_count = 0;
     std::size_t late_meter_count = 0;
+    std::optional<GridTime> quorum_time;  ///< Since when `substation_count` has been a quorum.
   };
 
   struct SubstationState {
@@ -110,6 +113,8 @@ class FrameBuilder {
   std::size_t get_load_offset(std::size_t substation, std::size_t part) const;
   Slot* find_slot(GridTime now, SampleIndex index);
   bool is_complete(const Slot& slot) const;
+  bool has_quorum(const Slot& slot) const;
+  bool is_nearly_complete(GridTime now, const Slot& slot) const;
   GridFrame build_frame(const Slot& slot, const ShedLedger& ledger);
 
   const Grid* grid_;
@@ -117,6 +122,8 @@ class FrameBuilder {
   std::vector<Slot> slots_;  ///< By sample index, modulo their number.
   std::vector<SubstationState> substations_;
   std::vector<float> voltages_pu_;
+  std::vector<bool> online_units_;  ///< By each meter's latest reading.
+  SampleIndex trip_index_ = 0;      ///< Of the newest reading that first showed a unit offline.
   SampleIndex taken_index_ = 0;
   std::size_t taken_substation_count_ = 0;
   DelayTracker reading_delays_;

@@ -28,6 +28,19 @@ TEST(DelayTracker, DoesNotWaitForAFewSourcesThatStall) {
   EXPECT_EQ(tracker.get_latency(), 100ms);
 }
 
+TEST(DelayTracker, UsualDelayCoversManySlowSourcesButNotOneStall) {
+  EXPECT_GT(track_delays(400, 50).get_usual_delay(), 95ms);
+  DelayTracker tracker = track_delays(0, 0);
+  std::size_t late_count = 0;
+  for (std::size_t source = 0; source < source_count; ++source) {
+    tracker.add_delay(source, 100ms, late_count);
+  }
+  tracker.decay_delays();
+  EXPECT_GT(tracker.get_wait(), 95ms);
+  EXPECT_GE(tracker.get_usual_delay(), 29ms);
+  EXPECT_LT(tracker.get_usual_delay(), 32ms);
+}
+
 TEST(DelayTracker, WaitsForManyThatStallAndForOneThatIsAlwaysSlow) {
   EXPECT_EQ(track_delays(50, 50).get_wait(), 100ms);
   EXPECT_GT(track_delays(1, 0).get_wait(), 95ms);

@@ -143,6 +143,53 @@ TEST_F(FrameBuilderTest, OnlyOneFrameWaitsForAFewSubstationsThatStop) {
   }
 }
 
+class UrgentFrameTest : public FrameBuilderTest {
+ protected:
+  static constexpr Duration usual_delay = 30ms;
+
+  /// Returns how long the frame is held after the readings of all but `stopped_count` substations.
+  Duration measure_wait(std::uint32_t stopped_count, bool is_online, bool is_urgent,
+                        Duration delay = usual_delay) {
+    frames = FrameBuilder(grid);
+    for (SampleIndex index = first_index - 100; index < first_index; ++index) {
+      add_sample(index, 0, true, usual_delay);
+      take_frame(to_sample_time(index) + usual_delay + 15ms);
+    }
+    add_sample(first_index, stopped_count, is_online, delay);
+    Duration wait{};
+    while (!frames.take_frame(start_time + delay + wait, ledger, is_urgent)) {
+      wait += 1ms;
+    }
+    return wait;
+  }
+
+ private:
+  void add_sample(SampleIndex index, std::uint32_t stopped_count, bool is_online, Duration delay) {
+    const GridTime now = to_sample_time(index) + delay;
+    for (std::uint32_t substation = stopped_count; substation < grid.substations.size();
+         ++substation) {
+      frames.add_reading(now, 0, make_reading(index, substation));
+    }
+    wire::MeterReading reading;
+    reading.set_sample_index(index);
+    reading.set_is_online(is_online);
+    reading.add_output_mw(0);
+    reading.add_output_mvar(0);
+    frames.add_meter_reading(now, UnitId{0}, reading);
+  }
+};
+
+TEST_F(UrgentFrameTest, TripOrDisturbanceEndsTheWaitForTheFaultBudget) {
+  EXPECT_GT(measure_wait(4, true, false), 10ms);
+  EXPECT_LT(measure_wait(4, true, true), 3ms);
+  EXPECT_LT(measure_wait(4, false, false), 3ms);
+}
+
+TEST_F(UrgentFrameTest, WaitsForAQuorumAndForTheUsualDelay) {
+  EXPECT_GT(measure_wait(6, false, true), 10ms);
+  EXPECT_GE(measure_wait(4, false, true, 20ms), 9ms);
+}
+
 TEST_F(FrameBuilderTest, OneSlowSubstationDoesNotDelayEveryFrame) {
   constexpr int delay_count = count_samples(400ms);
   SampleIndex index = first_index;
