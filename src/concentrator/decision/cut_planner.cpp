@@ -320,16 +320,18 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
                   [&](const LedgerEntry& entry) { return !has_feeder[to_index(entry.feeder)]; });
     return entries;
   };
-  const auto add_batteries = [&](SampleIndex first_index, std::span<const LedgerEntry> feeders) {
-    std::vector<LedgerEntry> entries = batteries.list_entries(first_index);
-    entries.insert(entries.end(), feeders.begin(), feeders.end());
+  const auto add_batteries = [&](SampleIndex first_index, std::vector<LedgerEntry> entries) {
+    const std::vector<LedgerEntry> battery_entries = batteries.list_entries(first_index);
+    entries.insert(entries.begin(), battery_entries.begin(), battery_entries.end());
     return entries;
   };
-  const std::vector<LedgerEntry> feeders = list_feeders(get_first_index());
+  std::vector<LedgerEntry> feeders = list_feeders(get_first_index());
   adjust_batteries(
-      estimator, sum_progress(add_batteries(get_first_index(), feeders), std::nullopt).expected_mw,
+      estimator,
+      sum_progress(batteries.list_entries(get_first_index()), std::nullopt).expected_mw +
+          sum_progress(feeders, std::nullopt).expected_mw,
       batteries);
-  const std::vector<LedgerEntry> entries = add_batteries(get_first_index(), feeders);
+  const std::vector<LedgerEntry> entries = add_batteries(get_first_index(), std::move(feeders));
   CutRequest request = request_deficit(estimator, entries);
   unread_load_ = sum_unread_load(entries, request.reach_mw);
   load_error_mw_ = sum_load_error_mw(entries);
