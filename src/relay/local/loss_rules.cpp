@@ -51,6 +51,9 @@ constexpr double min_fall_share = 0.2;
 /// One bus can lead the grid's frequency by a quarter of its fall, so it outwaits a limit that far.
 constexpr double lead_ratio = 1.25;
 
+/// Switching in the substation moves its voltage by less than this.
+constexpr double min_rise_pu = 0.012;
+
 /// The position at which staying closed and opening are equally likely to break a promise. Only a
 /// loss from `min_loss_mw` requires an opening.
 double compute_share_mw(const LossBelief& belief, double min_loss_mw) {
@@ -222,6 +225,23 @@ class CandidateView {
             is_lasting());
   }
 
+  /// Whether a steady voltage has stepped up at the onset, as no fault does. The loss of a source
+  /// that absorbed Mvar can raise it further than any simulated loss, which the filter marks as
+  /// one.
+  bool has_voltage_risen() const {
+    const BusMonitor& bus = context_.bus;
+    const SampleIndex first = onset_ - ShedSchedule::max_fault_count;
+    const SampleIndex last = onset_ + context_.schedule.confirmation_count;
+    const double earlier_pu = bus.find_level_range(&TracePoint::voltage_pu, first, onset_ - 1).high;
+    for (SampleIndex index = first; index <= last; ++index) {
+      if (const TracePoint& point = bus.get_trace().get_point(index);
+          !point.is_valid() || point.voltage_pu < earlier_pu - min_rise_pu) {
+        return false;
+      }
+    }
+    return bus.find_level_range(&TracePoint::voltage_pu, last, last).low > earlier_pu + min_rise_pu;
+  }
+
   /// The share waits for the whole response, unless others have shed too little.
   bool is_share_due(double evidence) const {
     if (!is_answerable(evidence) ||
@@ -237,7 +257,7 @@ class CandidateView {
     // A fleet holds generation that stops in a fault, so what looks like its shed is the return.
     const bool may_have_returned =
         is_likely([](const LossExplanation& loss) { return !loss.unit && loss.has_fault; }) &&
-        context_.inputs.opening_index < onset_ && !has_passed_hold();
+        context_.inputs.opening_index < onset_ && !has_passed_hold() && !has_voltage_risen();
     return !may_have_returned && (!context_.candidate->is_filtered || is_critical());
   }
 

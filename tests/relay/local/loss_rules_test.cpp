@@ -100,6 +100,26 @@ TEST_F(LossRules, TakesTheShedOfGenerationInAFaultForItsReturn) {
   EXPECT_EQ(select_rule(), LocalRule::share);
 }
 
+TEST_F(LossRules, TakesARiseOfASteadyVoltageForNoFault) {
+  LossExplanation& loss = set_answered_trip(1, 200ms);
+  loss.unit.reset();
+  loss.has_fault = true;
+  candidate->is_filtered = false;
+  add_fall(1s, 0.2, 1.05);
+  EXPECT_EQ(select_rule(), LocalRule::share);
+}
+
+TEST_F(LossRules, TakesARiseAfterASagForItsClearing) {
+  add_fall(200ms, 0, 0.9);
+  LossExplanation& loss = set_answered_trip(1, 400ms);
+  loss.unit.reset();
+  loss.has_fault = true;
+  loss.onset_index = bus.get_now() + 1;
+  candidate->is_filtered = false;
+  add_fall(1s, 0.2, 1.05);
+  EXPECT_EQ(select_rule(), std::nullopt);
+}
+
 TEST_F(LossRules, TakesALossAfterASurplusForNoReturnIfItIsShedAndFrequencyIsLow) {
   add_fall(1500ms, -0.1);
   LossExplanation& loss = set_answered_trip(0.9, 120ms);
