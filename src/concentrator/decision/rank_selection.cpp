@@ -106,18 +106,20 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
 
 bool is_relief_blocked(std::span<const LedgerEntry> entries, const CutRequest& request,
                        const PowerEstimate& net) {
-  const std::optional<CutSelection> relief =
-      select_rank(entries, {.target_mw = request.relief_mw,
-                            .limit_mw = std::numeric_limits<double>::infinity(),
-                            .reach_mw = request.reach_mw});
+  const auto select_expected_mw = [entries](const CutRequest& variant) {
+    const std::optional<CutSelection> selection = select_rank(entries, variant);
+    return selection ? selection->expected_mw : sum_progress(entries, variant.reach_mw).expected_mw;
+  };
   // The estimate's error shrinks within a few samples, and the unheard load does not.
-  if (!relief || relief->possible_mw <= add_tolerance(net.mean_mw)) {
-    return false;
-  }
-  const std::optional<CutSelection> selection = select_rank(entries, request);
-  return is_under_shed(
-      selection ? selection->expected_mw : sum_progress(entries, request.reach_mw).expected_mw,
-      net.mean_mw + 2 * net.sigma_mw);
+  CutRequest exact{.target_mw = request.relief_mw,
+                   .limit_mw = std::numeric_limits<double>::infinity(),
+                   .reach_mw = request.reach_mw};
+  const std::optional<CutSelection> relief = select_rank(entries, exact);
+  exact.limit_mw = add_tolerance(net.mean_mw);
+  exact.excluding_rank = 0;
+  return relief && relief->possible_mw > exact.limit_mw &&
+         !is_under_shed(select_expected_mw(exact), net.mean_mw) &&
+         is_under_shed(select_expected_mw(request), net.mean_mw + 2 * net.sigma_mw);
 }
 
 wire::IncidentSummary make_summary(const CutSelection& selection) {

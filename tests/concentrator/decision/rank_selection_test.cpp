@@ -108,6 +108,7 @@ TEST(IsReliefBlocked, OnlyByUnheardLoadThatEvenAnExactEstimateCannotTolerate) {
   EXPECT_FALSE(is_blocked(10, 900));
   EXPECT_FALSE(is_blocked(16, 1080));
   EXPECT_TRUE(is_blocked(18, 1080));
+  EXPECT_FALSE(is_blocked(30, 1080)) << "no exclusion brings relief";
 }
 
 TEST(SelectRank, ReplacesAStuckBreakerAtOnce) {
