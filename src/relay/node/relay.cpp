@@ -468,9 +468,13 @@ class Relay::Implementation {
     }
     const std::size_t index =
         get_watched_breaker(breaker_index_, config_.substation_feeders.size(), sample_time_);
-    const Duration age =
-        sample_time_ - services_.get_watchdog_time(config_.substation_feeders[index]);
-    return index != breaker_index_ && age > PauseDetector::min_pause && age < max_watchdog_age;
+    const auto get_age = [this](FeederId feeder) {
+      return sample_time_ - services_.get_watchdog_time(feeder);
+    };
+    const Duration age = get_age(config_.substation_feeders[index]);
+    // If this relay has just resumed, so may its neighbours have.
+    return age > PauseDetector::min_pause && age < max_watchdog_age &&
+           get_age(config_.feeder) <= PauseDetector::min_pause;
   }
 
   std::uint8_t get_alarms(Now now) const {

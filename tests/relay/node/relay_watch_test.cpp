@@ -38,7 +38,8 @@ class RelayWatchTest : public RelayFixture {
 
 TEST_F(RelayWatchTest, ReportsANeighbourOnlyOnceItsStallIsAPause) {
   set_backup_trip(false);
-  EXPECT_THAT(list_stopped_breakers({280ms, 1s, 260ms, 5s}), ElementsAre(0, 3));
+  EXPECT_THAT(list_stopped_breakers({280ms, 20ms, 260ms, 5s}), ElementsAre(0, 3));
+  EXPECT_THAT(list_stopped_breakers({1s, 1s, 1s, 1s}), IsEmpty()) << "the whole host has resumed";
 }
 
 TEST_F(RelayWatchTest, DoesNotReportAnEarlierReleaseThatNeverResetsItsWatchdog) {
@@ -48,7 +49,7 @@ TEST_F(RelayWatchTest, DoesNotReportAnEarlierReleaseThatNeverResetsItsWatchdog) 
 
 TEST_F(RelayWatchTest, ReportsNothingWithBackupTripWhoseWatchdogAlsoStopsInAFault) {
   set_backup_trip(true);
-  EXPECT_THAT(list_stopped_breakers({1s, 1s, 1s, 1s}), IsEmpty());
+  EXPECT_THAT(list_stopped_breakers({1s, 20ms, 1s, 1s}), IsEmpty());
 }
 
 TEST_F(RelayWatchTest, ResetsItsWatchdogAtABlockedSampleWithNoTable) {
