@@ -74,10 +74,18 @@ LineNetwork::LineNetwork(std::size_t bus_count, const std::vector<LineParameters
 template <typename Real, typename Angles, typename Voltages>
 Real LineNetwork::sum_losses_mw(const Angles& angles_rad, const Voltages& voltages_pu) const {
   constexpr double min_squared_voltage_pu = 0.25;
+  // Only capacitors, which no meter measures, hold a bus this far above its usual voltage.
+  constexpr double max_regulated_pu = 1.2;
   Real losses_mw = 0;
   for (const auto& [from, to, mw_per_rad, resistance_ratio] : branches_) {
-    losses_mw += resistance_ratio * mw_per_rad *
-                 simd::norm(std::complex<Real>(angles_rad[from] - angles_rad[to])) /
+    const std::complex<Real> drop_pu(angles_rad[from] - angles_rad[to]);
+    Real mvar_square = drop_pu.imag() * drop_pu.imag();
+    if constexpr (constexpr bool has_mvar = !std::is_same_v<Angles, Eigen::VectorXd>; has_mvar) {
+      const Real rise_pu = simd::max<Real>(voltages_pu[from], max_regulated_pu) -
+                           simd::max<Real>(voltages_pu[to], max_regulated_pu);
+      mvar_square = simd::max<Real>(mvar_square, rise_pu * rise_pu);
+    }
+    losses_mw += resistance_ratio * mw_per_rad * (drop_pu.real() * drop_pu.real() + mvar_square) /
                  simd::max<Real>(voltages_pu[from] * voltages_pu[to], min_squared_voltage_pu);
   }
   return losses_mw;

@@ -21,6 +21,20 @@ TEST(LineNetwork, MatchesTheClosedFormOfOneLine) {
   EXPECT_NEAR(exports_mva.sum().real() / exports_mva.sum().imag(), 0.2, 1e-9);
 }
 
+TEST(LineNetwork, OvervoltageDrivesLossesThatNoMeterShows) {
+  const Grid grid{.buses = {{"A"}, {"B"}},
+                  .lines = {{.to_bus = BusId{1}, .reactance_pu = 0.1, .resistance_pu = 0.02}}};
+  const LineNetwork network(grid, {});
+  const Eigen::VectorXd loads_mw = Eigen::Vector2d(0, 50);
+  const auto compute_losses_mw = [&](const Eigen::VectorXd& voltages_pu) {
+    const LineNetwork::FlowInput input{Eigen::VectorXcd::Zero(2), &loads_mw, &voltages_pu};
+    return network.solve_flows({&input, 1}).front().losses_mw;
+  };
+  EXPECT_EQ(compute_losses_mw(Eigen::Vector2d(1.15, 1)), 0);
+  // The flow is 400 Mvar.
+  EXPECT_NEAR(compute_losses_mw(Eigen::Vector2d(1.6, 1.2)), 32 / (1.6 * 1.2), 1e-6);
+}
+
 TEST(LineNetwork, ExportsMatchTheClosedFormAtEveryAngle) {
   const Grid grid{.buses = {{"A"}, {"B"}},
                   .lines = {{.to_bus = BusId{1}, .reactance_pu = 0.1, .resistance_pu = 0.02}}};
