@@ -77,6 +77,27 @@ bool is_ramp(const PowerStep& step, const PowerStep& next) {
          next.first_index - step.first_index < max_ramp_interval_count;
 }
 
+/// Replaces the prior of the line losses' coefficient by its product with the newest measurement.
+void apply_resistance(const std::deque<PowerStep>& steps, std::size_t first_step,
+                      std::span<BalanceEquation> equations) {
+  const auto end = steps.rend() - static_cast<std::ptrdiff_t>(first_step);
+  const auto step = std::find_if(steps.rbegin(), end, [](const PowerStep& item) {
+    return item.resistance && !item.follows_fault;
+  });
+  if (step == end) {
+    return;
+  }
+  const auto [ratio, sigma] = step->resistance.value();
+  const double prior_weight = std::pow(sigma / std::hypot(sigma, line_loss_error_share), 2);
+  const double coefficient = std::clamp((1 - prior_weight) * (ratio - 1) / line_loss_error_share,
+                                        -max_loss_sigmas, max_loss_sigmas);
+  for (BalanceEquation& equation : equations) {
+    double& term_mw = equation.terms_mw[BalanceEquation::line_loss];
+    equation.surplus_mw -= coefficient * term_mw;
+    term_mw *= std::sqrt(prior_weight);
+  }
+}
+
 }  // namespace
 
 void BalanceFitter::set_unread_load(SampleIndex index, const UnreadLoad& load) {
@@ -343,9 +364,17 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
           ShedSchedule::min_loss_mw / 2 / std::sqrt(ramp_end - step.last_index);
     }
   }
+  const auto get_losses_mw = [&](SampleIndex index) {
+    return equations[index - first].terms_mw[BalanceEquation::line_loss] / line_loss_error_share;
+  };
+  std::vector<double> loss_falls_mw;
   std::vector<LevelJump> jumps;
   for (std::size_t step_index = first_step; step_index < steps.size(); ++step_index) {
     const PowerStep& step = steps[step_index];
+    loss_falls_mw.push_back(
+        step.likely_bus && !step.has_trip && step.before_index >= first && step.last_index < newest
+            ? get_losses_mw(step.before_index) - get_losses_mw(step.last_index + 1)
+            : 0);
     for (SampleIndex index = std::max(step.before_index + 1, first);
          index <= std::min(step.last_index, newest); ++index) {
       equations[index - first].is_valid = false;
@@ -360,6 +389,7 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
              : (has_jump ? get_prior_sigma_mw(step) : 0),
          is_gradual});
   }
+  apply_resistance(steps, first_step, equations);
   Result result{fit_levels(equations, jumps, oscillation_), first_step};
   // Another loss may have come with a trip, or hidden in its swing.
   int remainder_count = 0;
@@ -383,19 +413,10 @@ BalanceFitter::Result BalanceFitter::fit_steps(const BalanceContext& context,
   // One coefficient fits the losses of all lines, and not those of the few that a source has
   // loaded.
   for (Eigen::Index index = 0; index < std::ssize(jumps); ++index) {
-    const PowerStep& step = steps[first_step + index];
-    if (step.likely_bus && !step.has_trip && step.before_index >= first &&
-        step.last_index < newest) {
-      const auto get_losses_mw = [&](SampleIndex sample) {
-        return equations[sample - first].terms_mw[BalanceEquation::line_loss] /
-               line_loss_error_share;
-      };
-      result.fit.covariance(index, index) +=
-          std::pow(single_line_error_share *
-                       (get_losses_mw(step.before_index) - get_losses_mw(step.last_index + 1)),
-                   2);
-    }
+    result.fit.covariance(index, index) +=
+        std::pow(single_line_error_share * loss_falls_mw[index], 2);
   }
+  result.loss_falls_mw = std::move(loss_falls_mw);
   problem_ = {first, first_step, std::move(equations), std::move(jumps)};
   return result;
 }

@@ -29,6 +29,8 @@ class BalanceFitter {
     LevelFit fit;
     std::size_t first_step = 0;
     std::vector<double> prior_sigmas_mw;  ///< By jump.
+    /// By jump: the fall of the nameplate line losses at a step with a bus and no trip, or 0.
+    std::vector<double> loss_falls_mw;
   };
 
   void set_unread_load(SampleIndex index, const UnreadLoad& load);

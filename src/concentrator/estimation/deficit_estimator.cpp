@@ -383,6 +383,9 @@ void DeficitEstimator::add_frame(GridFrame frame) {
         step.kind != Kind::unread) {
       classify_step(step);
       fit_steps();
+      if (measure_resistance()) {
+        fit_steps();
+      }
     }
   }
   review_trips();

@@ -130,6 +130,7 @@ class DeficitEstimator {
   void begin_step(PowerStep::Kind kind, SampleIndex first_index);
   std::optional<SampleIndex> detect_step() const;
   void classify_step(PowerStep& step);
+  bool measure_resistance();
   double measure_abruptness_mw(SampleIndex index) const;
   bool has_hidden_jump() const;
   bool is_gradual(const PowerStep& step) const;

@@ -1,6 +1,7 @@
 // The part of DeficitEstimator that detects steps, and finds their buses.
 
 #include "concentrator/estimation/deficit_estimator.hpp"
+#include "concentrator/estimation/line_resistance.hpp"
 #include "concentrator/estimation/network_check.hpp"
 #include "concentrator/estimation/source_location.hpp"
 
@@ -38,6 +39,9 @@ constexpr int oscillation_period_count = count_samples(200ms);
 
 /// Two switchings can add up to a small step, so its own bus must show nearly the resolution.
 constexpr double min_small_flow_share = 0.9;
+
+/// Line losses that change by less than this share of a step need no measured resistance.
+constexpr double min_loss_fall_share = 0.025;
 
 /// During `step`, in its zone or, if it has none, at any bus.
 double find_lowest_voltage_pu(const BalanceHistory& history, const PowerStep& step) {
@@ -181,6 +185,23 @@ void DeficitEstimator::classify_step(PowerStep& step) {
     return begin_fault();
   }
   locate_step(step, *residuals);
+}
+
+/// Returns whether it has given the newest step a resistance. That takes half of a sample period on
+/// a large grid, so it is measured only if the step's size depends on it: at once, and again when
+/// the loads have settled from the jump.
+bool DeficitEstimator::measure_resistance() {
+  PowerStep& step = steps_.back();
+  const bool is_due =
+      !step.resistance || get_newest_index() == step.first_index + schedule_.jump_count + 1;
+  if (!is_due || !step.likely_bus || step.follows_fault || step.is_gradual ||
+      step.kind == Kind::gap || step.size.mean_mw < 2 * get_resolution_mw() ||
+      std::abs(result_.loss_falls_mw.back()) < min_loss_fall_share * step.size.mean_mw) {
+    return false;
+  }
+  const auto resistance = measure_line_resistance(recorder_.get_context(), step);
+  step.resistance = resistance ? resistance : step.resistance;
+  return resistance.has_value();
 }
 
 /// The size of `step`, and the outputs of the units that have tripped with it or since.

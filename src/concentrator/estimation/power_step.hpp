@@ -13,6 +13,12 @@ inline constexpr int primary_clearing_count = count_samples(150ms);
 /// What the flows show of a source of a step's size at its bus.
 enum class SourceEvidence : std::uint8_t { absent, unknown, present };
 
+/// The lines' resistance over that of their nameplates, and its standard error.
+struct ResistanceRatio {
+  double mean = 1;
+  double sigma = 0;
+};
+
 /// A jump of the power that no unit and no feeder explains.
 struct PowerStep {
   enum class Kind : std::uint8_t {
@@ -38,11 +44,12 @@ struct PowerStep {
   std::optional<std::size_t> likely_bus;  ///< The best guess, even if they do not.
   /// If the flows show sources at several buses: each of those, with its share of the size.
   std::vector<std::pair<std::size_t, double>> source_shares;
-  std::vector<std::uint32_t> candidates;  ///< Unmetered units whose trips the flows allow.
-  bool has_pickup = false;                ///< The relays' angles show that the rotors took it up.
-  bool has_trip = false;                  ///< The trip of an unmetered unit explains it.
-  bool has_certain_trip = false;          ///< No fault explains it as well.
-  double trip_log_odds = 0;               ///< Of its trips against none.
+  std::optional<ResistanceRatio> resistance;  ///< If its jump has measured that.
+  std::vector<std::uint32_t> candidates;      ///< Unmetered units whose trips the flows allow.
+  bool has_pickup = false;        ///< The relays' angles show that the rotors took it up.
+  bool has_trip = false;          ///< The trip of an unmetered unit explains it.
+  bool has_certain_trip = false;  ///< No fault explains it as well.
+  double trip_log_odds = 0;       ///< Of its trips against none.
   bool is_explained = false;   ///< Its trips, with a source at most, account for it at every bus.
   bool may_be_trip = false;    ///< Its zone has an unmetered unit, which may have just started.
   bool may_return = true;      ///< A fault may have stopped inverters at its bus.

@@ -28,9 +28,6 @@ constexpr double lasting_share = 0.3;
 /// An oscillation takes at least this long to reach its amplitude.
 constexpr double min_growth_count = count_samples(1s);
 
-/// R/X is uniform in its range, and the reactances add a little to that.
-constexpr double max_loss_sigmas = 2;
-
 constexpr double unbounded_sigma_mw = 1e4;
 
 template <bool has_oscillation>

@@ -8,6 +8,9 @@
 
 namespace zomara {
 
+/// R/X is uniform in its range, and the reactances add a little to that.
+inline constexpr double max_loss_sigmas = 2;
+
 /// The power balance of one sample, in MW:
 ///   surplus = level + sum of (coefficient * term) + model errors + oscillation + noise.
 /// The level is what no unit and no feeder explains. It rises when an unmetered source is lost.

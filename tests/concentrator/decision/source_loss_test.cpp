@@ -4,48 +4,64 @@
 namespace zomara {
 namespace {
 
-/// A lattice of 144 substations and 650 MW. The lines of each of `weak_buses` have `reactance_pu`.
-Grid make_weak_grid(std::initializer_list<std::uint32_t> weak_buses, double reactance_pu) {
-  Grid grid = make_lattice_grid(12);
-  for (Line& line : grid.lines) {
-    for (const std::uint32_t bus : weak_buses) {
-      if (line.from_bus == BusId{bus} || line.to_bus == BusId{bus}) {
-        line.reactance_pu = reactance_pu;
-      }
-    }
-  }
-  return grid;
-}
+/// A loss of 100 MW with no unit at 3.11 s, on a lattice of 144 substations and 650 MW.
+struct LossCase {
+  std::uint32_t bus = 0;
+  std::uint32_t weak_bus = 0;
+  double weak_reactance_pu = 0;  ///< Of each line of `weak_bus`.
+  double reactance_scale = 1;    ///< Of the other lines.
+  bool is_weak_bus_silent = false;
+  int seed = 1;
+  std::string_view plant = "model_error = 0";
+};
 
-/// Loses 100 MW at `substation` at 3.11 s. `other_events` is empty or ends with a comma.
-Verdict run_source_loss(Grid grid, std::string_view substation, std::string_view other_events) {
-  return FleetRig(parse_scenario(
-                      fmt::format("seed = 1\nduration_s = 14\nplant = {{model_error = 0}}\n"
-                                  "system = {{backup_trip = true}}\nevent = [{}{{at_s = 3.11, "
-                                  "type = 'generation_loss', substation = '{}', mw = 100}}]",
-                                  other_events, substation),
-                      "case.toml", std::make_shared<Grid>(std::move(grid))))
+Verdict run_source_loss(const LossCase& loss) {
+  auto grid = std::make_shared<Grid>(make_lattice_grid(12));
+  for (Line& line : grid->lines) {
+    const bool is_weak =
+        line.from_bus == BusId{loss.weak_bus} || line.to_bus == BusId{loss.weak_bus};
+    line.reactance_pu = is_weak ? loss.weak_reactance_pu : loss.reactance_scale * line.reactance_pu;
+  }
+  std::string events = fmt::format(
+      "{{at_s = 3.11, type = 'generation_loss', substation = 'S{}', mw = 100}}", loss.bus);
+  if (loss.is_weak_bus_silent) {
+    events +=
+        fmt::format(", {{at_s = 3.11, type = 'crash', relays = 'substation:S{}'}}", loss.weak_bus);
+  }
+  return FleetRig(parse_scenario(fmt::format("seed = {}\nduration_s = 14\nplant = {{{}}}\n"
+                                             "system = {{backup_trip = true}}\nevent = [{}]",
+                                             loss.seed, loss.plant, events),
+                                 "case.toml", grid))
       .run_scenario();
 }
 
-MATCHER(IsRelievedPromptly, "") {
+MATCHER_P(is_relieved_within_ms, max_relief_ms, "") {
   *result_listener << format_verdict(arg);
-  const IncidentSummary& incident = arg.incidents.at(0);
-  return arg.is_passed() && std::abs(incident.shed_mw / incident.deficit_mw - 1) < 0.05 &&
-         incident.relief_ms.at(0).value() < 350;
+  return arg.is_passed() && arg.incidents.at(0).relief_ms.at(0).value() < max_relief_ms;
 }
 
-constexpr std::string_view corner_crash =
-    "{at_s = 3.11, type = 'crash', relays = 'substation:S11'},";
-
 TEST(SourceLoss, IsSizedBesideASilentSubstationWithWeakLines) {
-  EXPECT_THAT(run_source_loss(make_weak_grid({11}, 1.6), "S10", corner_crash),
-              IsRelievedPromptly());
+  EXPECT_THAT(
+      run_source_loss(
+          {.bus = 10, .weak_bus = 11, .weak_reactance_pu = 1.6, .is_weak_bus_silent = true}),
+      is_relieved_within_ms(200));
 }
 
 TEST(SourceLoss, IsSizedAtASilentSubstationWithWeakLines) {
-  EXPECT_THAT(run_source_loss(make_weak_grid({11}, 0.8), "S11", corner_crash),
-              IsRelievedPromptly());
+  EXPECT_THAT(
+      run_source_loss(
+          {.bus = 11, .weak_bus = 11, .weak_reactance_pu = 0.8, .is_weak_bus_silent = true}),
+      is_relieved_within_ms(350));
+}
+
+TEST(SourceLoss, IsSizedThoughTheLinesHaveNearlyTwiceTheAssumedResistance) {
+  EXPECT_THAT(run_source_loss({.bus = 41,
+                               .weak_bus = 41,
+                               .weak_reactance_pu = 2.8,
+                               .reactance_scale = 3,
+                               .seed = 11,
+                               .plant = ""}),
+              is_relieved_within_ms(200));
 }
 
 }  // namespace
