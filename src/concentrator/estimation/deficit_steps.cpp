@@ -184,6 +184,15 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   if (step.kind != Kind::cleared && is_fault(step, *residuals)) {
     return begin_fault();
   }
+  // A source that loaded its lines heavily seems larger, unless the earlier flows include it.
+  if (const double mw = step.size.mean_mw;
+      !step.has_trip && mw > 2 * get_resolution_mw() && mw < step.supply_mw &&
+      residuals->drawn_mva.real().maxCoeff() > max_flow_share * mw) {
+    const BalanceContext context = recorder_.get_context();
+    residuals =
+        compute_residuals(context, step.before_index, step.last_index + 1, get_newest_index(),
+                          place_source(context, step.before_index, *residuals, mw));
+  }
   locate_step(step, *residuals);
 }
 

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "concentrator/estimation/source_location.hpp"
+
 namespace zomara {
 namespace {
 
@@ -67,15 +69,13 @@ std::vector<ZoneError> list_zone_errors(const BalanceContext& context, SampleInd
     return {};
   }
   // If the step is the loss of a source, that source has driven flows before it.
-  Eigen::Index source_bus = 0;
-  const double flow_mw = residuals->drawn_mva.real().maxCoeff(&source_bus);
+  const double flow_mw = residuals->drawn_mva.real().maxCoeff();
   const double supply_mw =
       -sum_injections_mva(context, *find_by_index(context.history, before)).real().sum();
   if (const double mw = std::min(flow_mw, supply_mw / min_delivered_share);
       is_source_loss && mw > ShedSchedule::min_loss_mw) {
-    residuals =
-        compute_residuals(context, before, first, last,
-                          mw * Eigen::VectorXd::Unit(residuals->drawn_mva.size(), source_bus));
+    residuals = compute_residuals(context, before, first, last,
+                                  place_source(context, before, *residuals, mw));
   }
   const std::vector<std::size_t>& zones = residuals->zones;
   const BalanceSample& start = *find_by_index(context.history, before);

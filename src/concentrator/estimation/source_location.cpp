@@ -130,4 +130,13 @@ std::size_t find_source_bus(const BalanceContext& context, const PowerStep& step
   return zone[candidates[std::ranges::max_element(projections_mw) - projections_mw.begin()]];
 }
 
+Eigen::VectorXd place_source(const BalanceContext& context, SampleIndex before_index,
+                             const BusResiduals& residuals, double mw) {
+  Eigen::Index zone = 0;
+  residuals.drawn_mva.real().maxCoeff(&zone);
+  const std::size_t bus = find_source_bus(context, {.before_index = before_index, .size = {mw}},
+                                          residuals.list_zone(zone));
+  return mw * Eigen::VectorXd::Unit(residuals.drawn_mva.size(), static_cast<Eigen::Index>(bus));
+}
+
 }  // namespace zomara

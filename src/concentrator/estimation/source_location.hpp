@@ -11,4 +11,9 @@ namespace zomara {
 std::size_t find_source_bus(const BalanceContext& context, const PowerStep& step,
                             const std::vector<std::size_t>& zone);
 
+/// By bus: a source of `mw` in the zone that draws most of `residuals`, which are from sample
+/// `before_index`.
+Eigen::VectorXd place_source(const BalanceContext& context, SampleIndex before_index,
+                             const BusResiduals& residuals, double mw);
+
 }  // namespace zomara

@@ -64,5 +64,14 @@ TEST(SourceLoss, IsSizedThoughTheLinesHaveNearlyTwiceTheAssumedResistance) {
               is_relieved_within_ms(200));
 }
 
+TEST(SourceLoss, IsLocatedAtOnceThoughItHadLoadedItsLinesHeavily) {
+  EXPECT_THAT(run_source_loss({.bus = 41,
+                               .weak_bus = 41,
+                               .weak_reactance_pu = 1.9,
+                               .seed = 11,
+                               .plant = "line_reactance_scale = 1.25"}),
+              is_relieved_within_ms(200));
+}
+
 }  // namespace
 }  // namespace zomara
