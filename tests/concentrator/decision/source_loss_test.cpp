@@ -13,6 +13,7 @@ struct LossCase {
   bool is_weak_bus_silent = false;
   int seed = 1;
   std::string_view plant = "model_error = 0";
+  bool has_meters = true;
 };
 
 Verdict run_source_loss(const LossCase& loss) {
@@ -29,8 +30,9 @@ Verdict run_source_loss(const LossCase& loss) {
         fmt::format(", {{at_s = 3.11, type = 'crash', relays = 'substation:S{}'}}", loss.weak_bus);
   }
   return FleetRig(parse_scenario(fmt::format("seed = {}\nduration_s = 14\nplant = {{{}}}\n"
-                                             "system = {{backup_trip = true}}\nevent = [{}]",
-                                             loss.seed, loss.plant, events),
+                                             "system = {{unit_meters = {}, backup_trip = true}}\n"
+                                             "event = [{}]",
+                                             loss.seed, loss.plant, loss.has_meters, events),
                                  "case.toml", grid))
       .run_scenario();
 }
@@ -71,6 +73,18 @@ TEST(SourceLoss, IsLocatedAtOnceThoughItHadLoadedItsLinesHeavily) {
                                .seed = 11,
                                .plant = "line_reactance_scale = 1.25"}),
               is_relieved_within_ms(200));
+}
+
+TEST(KnownIssueSourceLoss, IsUndersizedIfNoMeterMeasuresTheResistance) {
+  const Verdict verdict = run_source_loss({.bus = 41,
+                                           .weak_bus = 41,
+                                           .weak_reactance_pu = 2.8,
+                                           .reactance_scale = 3,
+                                           .seed = 11,
+                                           .plant = "",
+                                           .has_meters = false});
+  EXPECT_FALSE(verdict.is_passed());
+  EXPECT_NEAR(verdict.incidents.at(0).shed_mw, 87, 2);
 }
 
 }  // namespace
