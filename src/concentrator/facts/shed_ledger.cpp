@@ -291,10 +291,12 @@ std::uint32_t ShedLedger::find_rank(const FeederRecord& record, std::uint64_t or
              : record.order_rank.rank;
 }
 
-/// A relay sizes no loss that began less than `max_fault_count` after it resumed.
+/// A relay sizes no loss that began less than `max_fault_count` after it resumed. One that is heard
+/// again has been replaced, so it must not use the time for a missed round either.
 bool ShedLedger::is_relay_stopped(GridTime now, const FeederRecord& record) {
-  return now - record.stopped_time < ShedSchedule::max_fault_count * sample_period &&
-         record.report_time < record.stopped_time;
+  const int count = record.report_time < record.stopped_time ? ShedSchedule::max_fault_count
+                                                             : ShedSchedule::standalone_count;
+  return now - record.stopped_time < count * sample_period;
 }
 
 FeederState ShedLedger::classify_closed_feeder(GridTime now, const FeederRecord& record,
@@ -383,10 +385,7 @@ LedgerEntry ShedLedger::describe_feeder(GridTime now, FeederId feeder, std::uint
   entry.state = may_retry(now, record, to_sample_time(first_index))
                     ? FeederState::available
                     : classify_closed_feeder(now, record, substation);
-  entry.is_stopped =
-      entry.state == FeederState::available
-          ? now - record.stopped_time < ShedSchedule::standalone_count * sample_period
-          : is_relay_stopped(now, record);
+  entry.is_stopped = is_relay_stopped(now, record);
   entry.is_unread = now - substation.arrival_time > report_timeout_;
   // One lost datagram must not add a round to one that is under way.
   entry.is_missing =

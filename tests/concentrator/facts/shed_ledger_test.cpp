@@ -129,7 +129,7 @@ TEST_F(ShedLedgerTest, ARelayThatReceivesNoSummaryIsSilentThoughItReports) {
   EXPECT_EQ(get_entry().state, FeederState::available);
 }
 
-TEST_F(ShedLedgerTest, ARelayIsStoppedWhileANeighbourReportsThatAndItIsUnheard) {
+TEST_F(ShedLedgerTest, ARelayIsStoppedUntilItMaySizeALossOrNoMissedRoundApplies) {
   reading.set_reporters(2);
   reading.set_operable_breakers(0);
   report_for(280ms);
@@ -146,12 +146,16 @@ TEST_F(ShedLedgerTest, ARelayIsStoppedWhileANeighbourReportsThatAndItIsUnheard) 
   reading.set_stopped_breakers(1);
   reading.set_reporters(3);
   report_for(20ms);
-  EXPECT_FALSE(get_entry().is_stopped);
   reading.set_stopped_breakers(0);
+  report_for(600ms);
+  EXPECT_EQ(get_entry().state, FeederState::silent);
+  EXPECT_TRUE(get_entry().is_stopped);
   reading.set_operable_breakers(1);
   report_for(1s);
   EXPECT_EQ(get_entry().state, FeederState::available);
   EXPECT_TRUE(get_entry().is_stopped);
+  report_for(240ms);
+  EXPECT_FALSE(get_entry().is_stopped);
 }
 
 TEST_F(ShedLedgerTest, AnOperatorsOpeningIsNoPartOfTheCut) {
