@@ -388,7 +388,8 @@ std::optional<wire::IncidentSummary> CutPlanner::plan_round(GridTime now,
     return std::nullopt;
   }
   if (request.excluding_rank) {
-    excluding_round_ = {std::max(selection->rank, *request.excluding_rank), newest};
+    excluding_round_ = {std::max(selection->rank, *request.excluding_rank),
+                        *request.excluding_rank > 0 ? excluding_round_.value().index : newest};
   }
   wire::IncidentSummary summary = make_summary(*selection);
   wire::ShedRound& round = *summary.mutable_round();

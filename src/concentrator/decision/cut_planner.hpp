@@ -49,7 +49,7 @@ class CutPlanner {
     std::optional<SampleIndex> unseen_onset;  ///< As in `ShedSoFar`.
   };
 
-  /// The newest round that had a `CutRequest::excluding_rank`.
+  /// The highest rank and the first sample of the rounds with a `CutRequest::excluding_rank`.
   struct ExcludingRound {
     std::uint32_t rank = 0;
     SampleIndex index = 0;

@@ -3,6 +3,22 @@
 namespace zomara {
 namespace {
 
+/// The fault budget, and half as much for lost datagrams. A concentrator that misses more feeders
+/// has a fault of its own.
+constexpr double max_unheard_share = 0.15;
+
+bool is_unheard(const LedgerEntry& entry) {
+  return entry.state == FeederState::late ||
+         (entry.state == FeederState::available && entry.is_missing);
+}
+
+/// The expected and possible load once the round for `request`, if any, has been sent.
+CutProgress predict_progress(std::span<const LedgerEntry> entries, const CutRequest& request) {
+  const std::optional<CutSelection> selection = select_rank(entries, request);
+  return selection ? CutProgress{selection->expected_mw, selection->possible_mw}
+                   : sum_progress(entries, request.reach_mw);
+}
+
 /// Appends `feeders`, each as its difference from the previous one.
 void encode_feeders(std::span<const FeederId> feeders,
                     google::protobuf::RepeatedField<std::uint32_t>& differences) {
@@ -41,14 +57,12 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
   const std::uint32_t excluding_rank = request.excluding_rank.value_or(0);
   // Whether a round must not count on `entry`, which follows `position_mw` of other entries.
   const auto is_excluded = [&](const LedgerEntry& entry, double position_mw) {
-    const bool is_unheard = entry.state == FeederState::late ||
-                            (entry.state == FeederState::available && entry.is_missing);
     // The order is not promised for a relay that has resumed, and it has been replaced.
     const bool has_resumed = entry.is_stopped && entry.state == FeederState::available;
     return entry.state == FeederState::silent || entry.state == FeederState::stuck ||
            (has_resumed && entry.rank < opened_rank) || entry.is_overdue ||
            (entry.state == FeederState::late && !includes_late_relays) ||
-           (is_unheard && request.excluding_rank && request.reach_mw &&
+           (is_unheard(entry) && request.excluding_rank && request.reach_mw &&
             !is_within_reach(entry, position_mw, *request.reach_mw));
   };
   CutSelection selection;
@@ -71,7 +85,7 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
                            (possible_mw <= request.limit_mw || is_for_relief);
     const bool is_for_order = (entry.rank < opened_rank && possible_mw <= request.order_limit_mw) ||
                               (entry.rank < excluding_rank && entry.is_dependable() &&
-                               expected_mw <= request.order_limit_mw);
+                               expected_mw <= request.relief_limit_mw);
     if (!is_needed && !is_for_order) {
       max_rank = std::min(max_rank, entry.rank - 1);
       break;
@@ -106,20 +120,24 @@ std::optional<CutSelection> select_rank(std::span<const LedgerEntry> entries,
 
 bool is_relief_blocked(std::span<const LedgerEntry> entries, const CutRequest& request,
                        const PowerEstimate& net) {
-  const auto select_expected_mw = [entries](const CutRequest& variant) {
-    const std::optional<CutSelection> selection = select_rank(entries, variant);
-    return selection ? selection->expected_mw : sum_progress(entries, variant.reach_mw).expected_mw;
-  };
   // The estimate's error shrinks within a few samples, and the unheard load does not.
+  const double limit_mw = add_tolerance(net.mean_mw);
   CutRequest exact{.target_mw = request.relief_mw,
                    .limit_mw = std::numeric_limits<double>::infinity(),
                    .reach_mw = request.reach_mw};
-  const std::optional<CutSelection> relief = select_rank(entries, exact);
-  exact.limit_mw = add_tolerance(net.mean_mw);
+  const double covering_mw = predict_progress(entries, exact).possible_mw;
+  if (covering_mw <= limit_mw || static_cast<double>(std::ranges::count_if(entries, is_unheard)) >
+                                     max_unheard_share * static_cast<double>(entries.size())) {
+    return false;
+  }
   exact.excluding_rank = 0;
-  return relief && relief->possible_mw > exact.limit_mw &&
-         !is_under_shed(select_expected_mw(exact), net.mean_mw) &&
-         is_under_shed(select_expected_mw(request), net.mean_mw + 2 * net.sigma_mw);
+  // The excluded feeders may all be healthy, and must then fit too.
+  const double excluded_mw = covering_mw - predict_progress(entries, exact).possible_mw;
+  exact.limit_mw = limit_mw;
+  return request.relief_mw + excluded_mw <= limit_mw &&
+         !is_under_shed(predict_progress(entries, exact).expected_mw, net.mean_mw) &&
+         is_under_shed(predict_progress(entries, request).expected_mw,
+                       net.mean_mw + 2 * net.sigma_mw);
 }
 
 wire::IncidentSummary make_summary(const CutSelection& selection) {

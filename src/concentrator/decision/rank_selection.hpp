@@ -26,7 +26,7 @@ struct CutRequest {
   std::optional<double> max_late_mw;
   /// With a value, the round excludes each late or missing feeder beyond `reach_mw`, which then
   /// cannot open. An earlier round has done so through this rank. Such a feeder that is heard again
-  /// is added to keep the order, while what is expected to open stays within `order_limit_mw`.
+  /// is added to keep the order, while what is expected to open stays within `relief_limit_mw`.
   std::optional<std::uint32_t> excluding_rank;
 };
 

@@ -89,18 +89,18 @@ TEST(SelectRank, ExcludesUnheardFeedersOnlyBeyondTheReach) {
 
 TEST(SelectRank, AddsAnExcludedFeederThatIsHeardAgainToTheRankOfTheLiveRound) {
   const auto entries = make_entries({pending, opening, available, late, opening, available});
-  CutRequest request{.limit_mw = 30, .order_limit_mw = 30, .reach_mw = 20, .excluding_rank = 5};
+  CutRequest request{.limit_mw = 30, .relief_limit_mw = 30, .reach_mw = 20, .excluding_rank = 5};
   const CutSelection selection = select_rank(entries, request).value();
   EXPECT_EQ(selection.rank, 5);
   EXPECT_THAT(selection.excluded, testing::ElementsAre(FeederId{3}));
-  request.order_limit_mw = 29;
+  request.relief_limit_mw = 29;
   EXPECT_FALSE(select_rank(entries, request));
 }
 
 TEST(IsReliefBlocked, OnlyByUnheardLoadThatEvenAnExactEstimateCannotTolerate) {
-  const auto is_blocked = [](std::size_t late_count, double limit_mw) {
-    std::vector<FeederState> states(150, available);
-    std::fill_n(states.begin(), late_count, late);
+  const auto is_blocked = [](std::size_t late_count, double limit_mw, int first_index = 0) {
+    std::vector<FeederState> states(400, available);
+    std::fill_n(states.begin() + first_index, late_count, late);
     return is_relief_blocked(
         make_entries(states),
         {.target_mw = 1000, .limit_mw = limit_mw, .relief_mw = 950, .reach_mw = 850}, {1000, 5});
@@ -109,6 +109,17 @@ TEST(IsReliefBlocked, OnlyByUnheardLoadThatEvenAnExactEstimateCannotTolerate) {
   EXPECT_FALSE(is_blocked(16, 1080));
   EXPECT_TRUE(is_blocked(18, 1080));
   EXPECT_FALSE(is_blocked(30, 1080)) << "no exclusion brings relief";
+  EXPECT_TRUE(is_blocked(18, 1080, 80));
+  EXPECT_FALSE(is_blocked(18, 1080, 85)) << "the excluded feeders would not fit if they were heard";
+}
+
+TEST(IsReliefBlocked, NotIfTheConcentratorMissesFarMoreThanTheFaultBudget) {
+  std::vector<FeederState> states(400, available);
+  std::fill_n(states.begin(), 18, late);
+  std::fill_n(states.rbegin(), 50, late);
+  EXPECT_FALSE(is_relief_blocked(
+      make_entries(states),
+      {.target_mw = 1000, .limit_mw = 1080, .relief_mw = 950, .reach_mw = 850}, {1000, 5}));
 }
 
 TEST(SelectRank, ReplacesAStuckBreakerAtOnce) {
