@@ -263,7 +263,8 @@ class NeedMeasurement {
       return 0;
     }
     // Any amount up to a loss that has returned is right, and a small one damps the swing.
-    double limit_mw = std::min(incident_.unreleased.mw / 2, 2 * estimator_.get_resolution_mw());
+    const double returned_mw = std::max(incident_.unreleased.mw, incident_.recovered_mw);
+    double limit_mw = std::min(returned_mw / 2, 2 * estimator_.get_resolution_mw());
     if (is_shedding()) {
       const double optional_mw = std::max(incident_.optional_mw, incident_.earlier_mw);
       limit_mw += add_tolerance(incident_.released_mw + optional_mw) - incident_.released_mw +
