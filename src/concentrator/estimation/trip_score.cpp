@@ -37,9 +37,15 @@ constexpr double max_newest_sigmas = 2;
 /// zone contradicts it.
 constexpr double min_zone_log_odds = -0.5;
 
-/// With no fault before it, a trip needs these odds from its zone. Of the faults that imitate its
-/// size, about 1 in 150 gets so far, and nine large trips in ten do within four samples.
+/// With no fault before it, a trip needs about these odds from its zone. Of the faults that imitate
+/// its size, about 1 in 150 gets so far, and nine large trips in ten do within four samples.
 constexpr double plain_trip_log_odds = 4;
+
+// Until primary protection would have cleared a fault, those odds follow the odds of the size. They
+// are least from the median size of a trip on, and most for a size that few trips have.
+constexpr double median_size_log_odds = 5.8;
+constexpr double zone_per_size_log_odds = 2;
+constexpr double max_early_log_odds = 8;
 
 // A trip at a silent station is certain at its first sample if its Mvar and its size match this
 // well. Fewer faults do than match the size alone for three samples.
@@ -62,6 +68,7 @@ constexpr int min_fault_age = count_samples(120ms);
 // A wrong shed of this share of the load collapses the grid. The odds of so large a trip usually
 // grow twice as fast as this, so slower growth is no proof of it, and neither is its size.
 constexpr double critical_load_share = 1.0 / 6;
+constexpr double min_critical_log_odds = 4.5;
 constexpr double late_log_odds_per_sample = 0.7;
 
 bool is_supplied(const PowerStep& step) {
@@ -79,6 +86,20 @@ double compute_no_trip_log_odds(const PowerStep& step, SampleIndex age, int jump
   // The step may be no loss at all, which the filter's wide prior does not allow for.
   return std::max(log_odds, no_loss_log_odds + std::log(unbounded_jump_mw / step.size.sigma_mw) -
                                 std::pow(step.size.mean_mw / step.size.sigma_mw, 2) / 2);
+}
+
+/// The odds that its zone must give a trip with no fault before it.
+double compute_needed_log_odds(SampleIndex age, double size_log_odds, bool is_critical,
+                               int jump_count) {
+  const double log_odds = std::clamp(
+      certain_trip_log_odds + zone_per_size_log_odds * (median_size_log_odds - size_log_odds),
+      certain_trip_log_odds,
+      age < primary_clearing_count ? max_early_log_odds : plain_trip_log_odds);
+  const auto late_count =
+      static_cast<double>(std::min<SampleIndex>(age - jump_count, primary_clearing_count));
+  return is_critical ? std::max({log_odds, min_critical_log_odds,
+                                 plain_trip_log_odds + late_log_odds_per_sample * late_count})
+                     : log_odds;
 }
 
 /// The age from which the size of a trip suffices. A fault at a silent station would be a second
@@ -147,17 +168,15 @@ bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const
     return false;
   }
   const double zone_log_odds = best.zone_log_odds - running.zone_log_odds;
+  const double size_log_odds = best.size_log_odds - running.size_log_odds;
   const bool is_critical =
       !step.follows_fault && !trip.is_hidden && trip.load_share > critical_load_share;
-  const double late_log_odds =
-      is_critical ? late_log_odds_per_sample *
-                        static_cast<double>(std::clamp<SampleIndex>(trip.age - schedule.jump_count,
-                                                                    0, primary_clearing_count))
-                  : 0;
   const bool is_passive =
       best.is_explained &&
-      zone_log_odds >
-          (step.follows_fault ? certain_trip_log_odds : plain_trip_log_odds + late_log_odds);
+      zone_log_odds > (step.follows_fault
+                           ? certain_trip_log_odds
+                           : compute_needed_log_odds(trip.age, size_log_odds, is_critical,
+                                                     schedule.jump_count));
   if (step.follows_fault) {
     // Upset models leave flows unexplained at other stations, which clear evidence here outweighs.
     const bool is_clear = !best.has_remainder && zone_log_odds > 2 * certain_trip_log_odds;
@@ -171,7 +190,7 @@ bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const
   }
   // A silent station, or one with other machines, shows little of this one.
   const bool has_size = !is_critical && !step.has_fault_dip && best.is_explained &&
-                        best.size_log_odds - running.size_log_odds > certain_trip_log_odds &&
+                        size_log_odds > certain_trip_log_odds &&
                         (zone_log_odds > min_zone_log_odds || step.supply_mw > best.output_mw) &&
                         trip.age >= get_min_size_age(trip, best, running, schedule.jump_count);
   const bool has_lasted = has_size || trip.age > ShedSchedule::max_fault_count;

@@ -1,5 +1,6 @@
 #include "concentrator/estimation/zone_fit.hpp"
 
+#include <Eigen/Cholesky>
 #include <numbers>
 #include <set>
 
@@ -72,10 +73,21 @@ constexpr double outlier_sigmas = 2;
 /// The errors of a zone with up to 11 lines. A larger zone has this many combinations of them.
 constexpr Eigen::Index max_error_count = 24;
 
-/// The noise of the change of the flow on `lines` in one sample, from the samples until `last`.
-/// Third differences remove the swings, and their median removes the jumps.
-double measure_noise_mw(const BalanceHistory& history, SampleIndex last,
-                        std::span<const LineNetwork::Branch> lines) {
+/// The Mvar are fitted for this many samples after the jump. Later, the exciters' errors dominate.
+constexpr Eigen::Index max_mvar_count = 4;
+
+/// Of Student's distribution, because switching in a substation makes outliers.
+constexpr double mvar_degrees_of_freedom = 4;
+
+/// The error of the change of a model's Mvar, as a share of that change.
+constexpr double mvar_change_error_share = 0.4;
+
+/// The standard deviation of the third difference of the flow that `values` drive on `lines`, in
+/// the samples until `last`. Third differences remove the swings, and their median removes the
+/// jumps.
+double measure_noise_mva(const BalanceHistory& history, SampleIndex last,
+                         std::span<const LineNetwork::Branch> lines,
+                         Eigen::VectorXd BalanceSample::*values) {
   constexpr int window_count = count_samples(1s);
   constexpr double sigmas_per_median = 1.48;
   std::vector<double> flows_mw;
@@ -84,7 +96,7 @@ double measure_noise_mw(const BalanceHistory& history, SampleIndex last,
        sample != history.end() && sample->index <= last; ++sample) {
     double& mw = flows_mw.emplace_back();
     for (const LineNetwork::Branch& line : lines) {
-      mw += line.mw_per_rad * (sample->angles_rad[line.from_bus] - sample->angles_rad[line.to_bus]);
+      mw += line.mw_per_rad * ((*sample.*values)[line.from_bus] - (*sample.*values)[line.to_bus]);
     }
   }
   std::vector<double> differences_mw;
@@ -92,9 +104,7 @@ double measure_noise_mw(const BalanceHistory& history, SampleIndex last,
     differences_mw.push_back(std::abs(flows_mw[index] - 3 * flows_mw[index - 1] +
                                       3 * flows_mw[index - 2] - flows_mw[index - 3]));
   }
-  return differences_mw.empty()
-             ? 0
-             : sigmas_per_median * select_middle(differences_mw) / std::sqrt(6.0);
+  return differences_mw.empty() ? 0 : sigmas_per_median * select_middle(differences_mw);
 }
 
 }  // namespace
@@ -122,7 +132,8 @@ ZoneFit::ZoneFit(const BalanceContext& context, const std::deque<PowerStep>& ste
   const Window window{
       std::move(samples), context.graph.list_zones(is_missing), std::move(has_lost_angle),
       context.network.solve_angles_rad(sum_injections_mva(context, start).real(), start.loads_mw) -
-          start.angles_rad};
+          start.angles_rad,
+      step.follows_fault};
   std::set<std::size_t> fitted_ids;
   for (const std::uint32_t candidate : step.candidates) {
     const std::size_t bus = to_index(context.grid.units[candidate].bus);
@@ -159,7 +170,14 @@ ZoneFit::Zone ZoneFit::read_zone(const Window& window, Eigen::Index unit_bus) co
       zone.mw_per_rad += line.mw_per_rad;
     }
   }
-  zone.noise_mw = measure_noise_mw(context.history, window.samples.front()->index, lines);
+  const auto measure_noise = [&](Eigen::VectorXd BalanceSample::*values) {
+    return measure_noise_mva(context.history, window.samples.front()->index, lines, values);
+  };
+  // The noise of an angle accumulates, and that of a voltage does not.
+  zone.noise_mw = measure_noise(&BalanceSample::angles_rad) / std::sqrt(6.0);
+  if (buses.size() == 1 && !window.follows_fault) {
+    zone.noise_mvar = measure_noise(&BalanceSample::voltages_pu) / std::sqrt(20.0);
+  }
   for (const BalanceSample* item : window.samples) {
     Point point{item, 1 / std::pow(std::max(item->voltages_pu[unit_bus], 0.1), 2)};
     for (const Eigen::Index bus : buses) {
@@ -167,6 +185,7 @@ ZoneFit::Zone ZoneFit::read_zone(const Window& window, Eigen::Index unit_bus) co
       point.estimated_mw += item->is_missing[bus] ? point.scale * item->loads_mw[bus] : 0;
     }
     point.errors_mw.setZero(2 + 2 * std::ssize(lines));
+    point.flows_mva.resize(std::ssize(lines));
     for (Eigen::Index term = 2; const auto& [from, to, mw_per_rad, resistance_ratio] : lines) {
       const double angle_rad =
           item->angles_rad[from] + offsets_rad[from] - item->angles_rad[to] - offsets_rad[to];
@@ -175,6 +194,7 @@ ZoneFit::Zone ZoneFit::read_zone(const Window& window, Eigen::Index unit_bus) co
       const std::complex<double> flow_mva = point.scale * mw_per_rad *
                                             (std::pow(item->voltages_pu[from], 2) - product_pu) /
                                             std::complex<double>(resistance_ratio, -1);
+      point.flows_mva[term / 2 - 1] = flow_mva;
       point.export_mw += flow_mva.real();
       point.errors_mw[0] += common_reactance_sigma * flow_mva.real();
       point.errors_mw[1] += resistance_ratio_sigma * flow_mva.imag();
@@ -317,6 +337,68 @@ double ZoneFit::fit_zone(const Zone& zone, Defect defect) const {
   return log_likelihood;
 }
 
+/// A running machine's Mvar grow for some samples after a dip, as its exciter answers. This is the
+/// density of their changes since the first sample after the jump.
+double ZoneFit::fit_mvar(const Zone& zone) const {
+  if (!zone.noise_mvar || zone.points.size() < 3) {
+    return 0;
+  }
+  const Point& first = zone.points[1];
+  Eigen::Index count = 0;
+  while (count + 1 < max_mvar_count && count + 2 < std::ssize(zone.points) &&
+         zone.points[count + 2].sample->index == first.sample->index + count + 1) {
+    ++count;
+  }
+  if (count == 0) {
+    return 0;
+  }
+  const auto list_changes = [&](const auto& get_value) {
+    Eigen::VectorXd changes(count);
+    for (Eigen::Index index = 0; index < count; ++index) {
+      changes[index] = get_value(zone.points[index + 2]) - get_value(first);
+    }
+    return changes;
+  };
+  Eigen::VectorXd residuals_mvar = Eigen::VectorXd::Zero(count);
+  Eigen::MatrixXd covariance = Eigen::MatrixXd::Zero(count, count);
+  const auto add_error = [&](const Eigen::VectorXd& mvar) {
+    covariance += mvar * mvar.transpose();
+  };
+  double noise_variance =
+      std::pow(*zone.noise_mvar, 2) + std::pow(estimated_load_share * first.load_mw, 2) + 1e-6;
+  for (Eigen::Index line = 0; line < first.flows_mva.size(); ++line) {
+    const Eigen::VectorXd flow_mvar =
+        list_changes([&](const Point& point) { return point.flows_mva[line].imag(); });
+    residuals_mvar -= flow_mvar;
+    add_error(std::hypot(common_reactance_sigma, line_reactance_sigma) * flow_mvar);
+    add_error(std::hypot(resistance_ratio_sigma, start_angle_sigma_rad) *
+              list_changes([&](const Point& point) { return point.flows_mva[line].real(); }));
+  }
+  // No relay measures Mvar, so those of the load may be a constant power or a constant impedance.
+  add_error(first.load_mw / first.scale * list_changes(std::mem_fn(&Point::scale)) / 2);
+  add_error(list_changes(std::mem_fn(&Point::load_mw)) / 2);
+  for (const std::size_t unit : zone.units) {
+    const Eigen::VectorXd unit_mvar = list_changes([&](const Point& point) {
+      return point.scale * context_->units.get_output(*point.sample, unit).mva.imag();
+    });
+    residuals_mvar += unit_mvar;
+    if (const UnitOutput output = context_->units.get_output(*first.sample, unit);
+        output.source > UnitOutput::Source::meter) {
+      add_error(mvar_change_error_share * unit_mvar);
+    } else {
+      noise_variance += std::norm(meter_noise_share * output.mva);
+    }
+  }
+  covariance.array() += noise_variance;
+  covariance.diagonal().array() += noise_variance;
+  const Eigen::LDLT<Eigen::MatrixXd> factors(covariance);
+  return -(factors.vectorD().array().log().sum() +
+           (mvar_degrees_of_freedom + static_cast<double>(count)) *
+               std::log1p(residuals_mvar.dot(factors.solve(residuals_mvar)) /
+                          mvar_degrees_of_freedom)) /
+         2;
+}
+
 bool ZoneFit::are_in_one_zone(std::size_t first_unit, std::size_t second_unit) const {
   return std::ranges::any_of(zones_, [&](const Zone& zone) {
     return std::ranges::binary_search(zone.units, first_unit) &&
@@ -337,7 +419,8 @@ double ZoneFit::compute_log_likelihood() const {
       entry->second =
           std::max({fit_zone(zone, Defect::none), fit_zone(zone, Defect::excess_error),
                     fit_zone(zone, Defect::model), fit_zone(zone, Defect::source) - source_log_odds,
-                    fit_zone(zone, Defect::sensor) - sensor_defect_log_odds});
+                    fit_zone(zone, Defect::sensor) - sensor_defect_log_odds}) +
+          fit_mvar(zone);
     }
     log_likelihood += entry->second;
   }

@@ -31,6 +31,7 @@ class ZoneFit {
     double estimated_mw = 0;    ///< The part of it that has no reading.
     double export_mw = 0;       ///< By the lines' nameplate data.
     Eigen::VectorXd errors_mw;  ///< The change of `export_mw` by each standard error of those data.
+    Eigen::VectorXcd flows_mva;  ///< By line that leaves the zone.
   };
 
   /// What the zones share. The vectors after the first are by bus.
@@ -39,12 +40,15 @@ class ZoneFit {
     std::vector<std::size_t> zone_ids;
     std::vector<bool> has_lost_angle;
     Eigen::VectorXd offsets_rad;  ///< From the measured angles to those of the power flow.
+    bool follows_fault = false;
   };
 
   struct Zone {
     std::vector<std::size_t> units;
     std::vector<Point> points;  ///< The first is from before the step.
     double noise_mw = 0;
+    /// That of one sample's export of Mvar. It is not set if those cannot test the zone's machines.
+    std::optional<double> noise_mvar;
     double mw_per_rad = 0;  ///< Of the lines that leave it.
     /// The results so far, by the trip index of each of `units`.
     mutable std::map<std::vector<SampleIndex>, double> log_likelihoods;
@@ -62,6 +66,7 @@ class ZoneFit {
   Zone read_zone(const Window& window, Eigen::Index unit_bus) const;
   static void reduce_errors(std::vector<Point>& points);
   double fit_zone(const Zone& zone, Defect defect) const;
+  double fit_mvar(const Zone& zone) const;
 
   const BalanceContext* context_;
   double supply_mw_;

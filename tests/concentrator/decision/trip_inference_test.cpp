@@ -55,5 +55,14 @@ TEST(TripInference, ALossBesideAFailedStationIsNotItsUnitsTrip) {
   }
 }
 
+TEST(TripInference, ShedsATripWithNoMeterAtTheThirdSampleAfterItsJump) {
+  for (const char* unit : {"G03", "G04", "G05", "G06"}) {
+    const Verdict verdict =
+        run_events(fmt::format("{{at_s = 2.503, type = 'unit_trip', unit = '{}'}}", unit), false);
+    ASSERT_THAT(verdict, HoldsPromises()) << unit;
+    EXPECT_LT(get_relief_ms(verdict), 190) << unit;
+  }
+}
+
 }  // namespace
 }  // namespace zomara

@@ -34,11 +34,26 @@ TEST(TripScore, SurplusExcludesATripUnlessLoadHasDroppedElsewhere) {
 
 TEST(TripScore, PassiveBusMakesATripCertainAtOnce) {
   const PowerStep step{.has_pickup = true};
-  TripScore best{.zone_log_odds = 5, .is_explained = true};
+  TripScore best{.zone_log_odds = 5, .size_log_odds = 5.3, .is_explained = true};
   EXPECT_TRUE(is_trip_certain(step, {.age = 3}, best, {}, schedule));
   EXPECT_FALSE(is_trip_certain(step, {.age = 3}, best, {.zone_log_odds = 2}, schedule));
   best.may_hold_onset = true;
   EXPECT_FALSE(is_trip_certain(step, {.age = 3}, best, {}, schedule));
+}
+
+TEST(TripScore, APoorerSizeNeedsBetterOddsFromTheZoneUntilPrimaryProtection) {
+  const auto is_certain = [](TripCircumstances trip, double zone_log_odds, double size_log_odds) {
+    return is_trip_certain(
+        {.has_pickup = true}, trip,
+        {.zone_log_odds = zone_log_odds, .size_log_odds = size_log_odds, .is_explained = true}, {},
+        schedule);
+  };
+  EXPECT_TRUE(is_certain({.age = 2}, 3.1, 6));
+  EXPECT_FALSE(is_certain({.age = 2}, 2.9, 20));
+  EXPECT_FALSE(is_certain({.age = 2, .load_share = 0.3}, 4.4, 20));
+  EXPECT_FALSE(is_certain({.age = 7}, 7.9, 0));
+  EXPECT_TRUE(is_certain({.age = 7}, 8.1, 0));
+  EXPECT_TRUE(is_certain({.age = 8}, 4.1, 0));
 }
 
 TEST(TripScore, SizeAloneWaitsForPrimaryProtection) {
