@@ -119,7 +119,8 @@ class NeedMeasurement {
       return 0;
     }
     // With no loss, the trough of an oscillation or of a swing ends by itself.
-    if (((!is_shedding() && trace_.is_in_trough()) || follows_lossless_fault()) &&
+    if (((!is_shedding() && (trace_.is_in_trough() || may_be_in_fault())) ||
+         follows_lossless_fault()) &&
         !schedule_.threatens_minimum(trace_.get_sustained_deviation_hz(), 0)) {
       return 0;
     }
@@ -236,6 +237,19 @@ class NeedMeasurement {
     const auto step =
         std::ranges::find(steps.rbegin(), steps.rend(), PowerStep::Kind::cleared, &PowerStep::kind);
     return step == steps.rend() || step->is_final ? 0 : fault_error_sigmas * step->size.sigma_mw;
+  }
+
+  /// Whether a step that no source and no likely trip explains has yet to outlast the longest
+  /// fault.
+  bool may_be_in_fault() const {
+    return std::ranges::any_of(estimator_.get_steps(), [&](const PowerStep& step) {
+      const bool is_unexplained =
+          step.has_trip ? !step.has_certain_trip && step.trip_log_odds < certain_trip_log_odds
+                        : step.size.mean_mw > std::max(step.supply_mw + step.size.sigma_mw,
+                                                       2 * estimator_.get_resolution_mw());
+      return is_unexplained && step.kind <= PowerStep::Kind::located &&
+             now_ - step.first_index <= ShedSchedule::max_fault_count;
+    });
   }
 
   /// A resistive fault slows the rotors, and the buses follow them for one swing after its

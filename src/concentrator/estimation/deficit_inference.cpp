@@ -382,7 +382,7 @@ void DeficitEstimator::infer_trips(PowerStep& step) {
       certain_mask |= bit;
     }
   }
-  step.trip_log_odds = best.log_odds - get_score(0).log_odds;
+  step.trip_log_odds = compute_trip_log_odds(step, best, get_score(0));
   assume_trips(step, mask);
   for (std::size_t index = 0; index < step.candidates.size(); ++index) {
     if (const auto trip = find_trip(step.candidates[index]); trip != trips_.end()) {

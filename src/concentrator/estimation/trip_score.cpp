@@ -47,6 +47,9 @@ constexpr double median_size_log_odds = 5.8;
 constexpr double zone_per_size_log_odds = 2;
 constexpr double max_early_log_odds = 8;
 
+/// A fault can have exactly the size of a trip, so the size gives a trip at most these odds.
+constexpr double max_size_log_odds = 5;
+
 // A trip at a silent station is certain at its first sample if its Mvar and its size match this
 // well. Fewer faults do than match the size alone for three samples.
 constexpr double exact_mvar_sigmas = 2.2;
@@ -129,6 +132,7 @@ TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
   TripScore score{.zone_log_odds = evidence.zone_log_likelihood,
                   .size_log_odds = evidence.balance_log_likelihood + evidence.flows.log_likelihood,
                   .output_mw = evidence.output_mw,
+                  .trip_count = evidence.trip_buses.size(),
                   .may_hold_onset = std::abs(evidence.newest_innovation) > max_newest_sigmas,
                   .mvar_sigmas = evidence.mvar_sigmas};
   score.log_odds = score.size_log_odds + score.zone_log_odds -
@@ -137,7 +141,7 @@ TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
   if (std::ranges::find_first_of(zone, evidence.trip_buses) == zone.end()) {
     score.remainder_zone = zone;
   }
-  const auto trip_count = static_cast<double>(evidence.trip_buses.size());
+  const auto trip_count = static_cast<double>(score.trip_count);
   const double size_mw = std::abs(step.size.mean_mw);
   score.has_remainder = trip_count > 0 && size_mw > std::max(max_size_error_share * score.output_mw,
                                                              evidence.resolution_mw / 2);
@@ -160,6 +164,17 @@ TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
     score.log_odds -= unsupplied_log_odds;
   }
   return score;
+}
+
+double compute_trip_log_odds(const PowerStep& step, const TripScore& best, const TripScore& none) {
+  const double log_odds = best.log_odds - none.log_odds;
+  // One fault imitates only one trip.
+  if (step.follows_fault || best.trip_count > 1) {
+    return log_odds;
+  }
+  const double bound = best.zone_log_odds - none.zone_log_odds + max_size_log_odds;
+  // The start of a clearing is no evidence of a trip.
+  return std::min({log_odds, bound, best.may_hold_onset ? step.trip_log_odds : bound});
 }
 
 bool is_trip_certain(const PowerStep& step, const TripCircumstances& trip, const TripScore& best,

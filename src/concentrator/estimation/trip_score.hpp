@@ -38,6 +38,7 @@ struct TripScore {
   double zone_log_odds = 0;  ///< The part that `ZoneFit` gives.
   double size_log_odds = 0;  ///< The part that the balance and the flows give.
   double output_mw = 0;
+  std::size_t trip_count = 0;
   std::vector<std::size_t> remainder_zone;  ///< Where the flows show another step, if they do.
   bool has_remainder = false;
   bool is_explained = false;    ///< The trips, and one step elsewhere, account for every flow.
@@ -47,6 +48,10 @@ struct TripScore {
 
 TripScore score_evidence(const PowerStep& step, const TripEvidence& evidence,
                          const ShedSchedule& schedule);
+
+/// The odds of the trips of `best` against `none`, by which a doubtful trip is shed in an
+/// emergency.
+double compute_trip_log_odds(const PowerStep& step, const TripScore& best, const TripScore& none);
 
 struct TripCircumstances {
   SampleIndex age = 0;

@@ -64,5 +64,32 @@ TEST(TripInference, ShedsATripWithNoMeterAtTheThirdSampleAfterItsJump) {
   }
 }
 
+TEST(TripInference, OpensNothingForALongResistiveFaultAtTheLargestStation) {
+  // The first fault draws the output of G01, and the second twice as much.
+  for (const char* text : {
+           R"(seed = 901000400
+              dispatch = 'night'
+              plant = {frequency_noise_hz = 0.002, load_voltage_exponent = 0.56}
+              [[event]]
+              at_s = 1.003
+              phases = 'line_to_line'
+              resistance_pu = 0.184
+              reactance_pu = 0.027
+              duration_s = 0.357)",
+           R"(seed = 92108
+              dispatch = 'day'
+              plant = {frequency_noise_hz = 0.003, load_voltage_exponent = 1.47}
+              [[event]]
+              at_s = 3.1914
+              resistance_pu = 0.2503
+              duration_s = 0.37)"}) {
+    FleetRig rig(parse_scenario(fmt::format("duration_s = 6\nsystem = {{unit_meters = false}}\n{}\n"
+                                            "type = 'short_circuit'\nsubstation = 'S01'",
+                                            text),
+                                "case.toml"));
+    EXPECT_THAT(rig.run_scenario(), HoldsPromises()) << text;
+  }
+}
+
 }  // namespace
 }  // namespace zomara

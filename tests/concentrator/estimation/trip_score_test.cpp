@@ -101,6 +101,21 @@ TEST(TripScore, LargeTripThatItsZoneIsSlowToShowOutlastsAnyFault) {
       is_trip_certain(step, {.age = 8, .is_hidden = true, .load_share = 0.3}, best, {}, schedule));
 }
 
+TEST(TripScore, NoSizeOutweighsAZoneThatShowsARunningMachine) {
+  const TripScore best{.log_odds = 10, .zone_log_odds = -8, .size_log_odds = 18};
+  EXPECT_LT(compute_trip_log_odds({}, best, {}), 0);
+  EXPECT_EQ(compute_trip_log_odds({.follows_fault = true}, best, {}), 10);
+}
+
+TEST(TripScore, TheStartOfAClearingDoesNotRaiseTheOddsOfATrip) {
+  TripScore best{.log_odds = 6, .zone_log_odds = 2};
+  EXPECT_EQ(compute_trip_log_odds({.trip_log_odds = 1}, best, {}), 6);
+  best.may_hold_onset = true;
+  EXPECT_EQ(compute_trip_log_odds({.trip_log_odds = 1}, best, {}), 1);
+  best.trip_count = 2;
+  EXPECT_EQ(compute_trip_log_odds({.trip_log_odds = 1}, best, {}), 6);
+}
+
 TEST(TripScore, TripInADeepDipOutlastsAnyFault) {
   const PowerStep step{.has_pickup = true, .has_fault_dip = true};
   const TripScore best{.zone_log_odds = 20, .size_log_odds = 6, .is_explained = true};
