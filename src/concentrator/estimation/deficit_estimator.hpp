@@ -151,6 +151,7 @@ class DeficitEstimator {
                                const BalanceSample& sample) const;
   void add_trip(const UnitStates& states, std::uint32_t unit, SampleIndex index,
                 SampleIndex before_index, bool is_inferred);
+  void find_candidates_by_size(PowerStep& step) const;
   void correct_outputs(PowerStep& step, double prior_sigma_mw);
   bool erase_inferred_trips(SampleIndex index);
   void remove_inferred_trips(SampleIndex index);

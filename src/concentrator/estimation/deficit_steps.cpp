@@ -167,7 +167,8 @@ void DeficitEstimator::classify_step(PowerStep& step) {
   remove_inferred_trips(step.first_index);
   std::optional<BusResiduals> residuals = read_residuals();
   if (!residuals) {
-    return;
+    find_candidates_by_size(step);
+    return infer_trips(step);
   }
   step.has_pickup = residuals->pickup_mw > min_pickup_share * step.size.mean_mw;
   step.is_gradual = step.kind != Kind::cleared && is_gradual(step);

@@ -1,5 +1,7 @@
 // The part of DeficitEstimator that records and sizes trips, and checks them against telemetry.
 
+#include <map>
+
 #include "concentrator/estimation/deficit_estimator.hpp"
 
 namespace zomara {
@@ -14,6 +16,9 @@ constexpr double max_lag_sigmas = 3;
 
 /// The error of a governor's modelled response.
 constexpr double governor_error_share = 0.2;
+
+/// With no flows, more units of a similar output cannot be told apart.
+constexpr std::size_t max_sized_candidate_count = 4;
 
 }  // namespace
 
@@ -79,6 +84,35 @@ void DeficitEstimator::add_trip(const UnitStates& states, std::uint32_t unit, Sa
         unit, {output.mean_mw - sample->units[unit].get_mechanical_mw(), output.sigma_mw});
   }
   swing_model_->set_trip(unit, index);
+}
+
+/// A missing sample has hidden the flows of `step`. If it is a trip, the unit's model still runs,
+/// and adds its own response to the size. So each unit whose trip would leave little is tested.
+void DeficitEstimator::find_candidates_by_size(PowerStep& step) const {
+  const UnitSources& units = recorder_.get_units();
+  const BalanceSample& newest = recorder_.get_history().back();
+  const BalanceSample* before = find_by_index(recorder_.get_history(), step.before_index);
+  step.candidates.clear();
+  if (before == nullptr || step.follows_fault || step.size.mean_mw < step.supply_mw) {
+    return;
+  }
+  std::multimap<double, std::uint32_t> ranking;
+  for (std::uint32_t unit = 0; unit < newest.units.size(); ++unit) {
+    if (!units.may_infer_trip(newest, unit) || !units.is_online(unit, newest.index)) {
+      continue;
+    }
+    const double output_mw = predict_output(states_, unit, *before).mean_mw;
+    const double misfit_mw =
+        std::abs(step.size.mean_mw - output_mw - newest.units[unit].get_inertial_mw());
+    if (output_mw > get_resolution_mw() && misfit_mw < (1 - min_trip_share) * step.size.mean_mw) {
+      ranking.emplace(misfit_mw, unit);
+    }
+  }
+  for (const auto& [misfit_mw, unit] : ranking) {
+    if (step.candidates.size() < max_sized_candidate_count) {
+      step.candidates.push_back(unit);
+    }
+  }
 }
 
 /// The size of `step` is what its trips leave. Each trip takes the share of it that the error of
