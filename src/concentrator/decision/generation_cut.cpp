@@ -13,6 +13,13 @@ constexpr double trip_share = 0.8;
 /// A few machines hardly swing against each other, so this window measures their surplus.
 constexpr int surplus_window_count = count_samples(100ms);
 
+/// The errors of the inertia, and the swings between machines, hide at most this share of it.
+constexpr double swing_error_share = 0.25;
+
+double get_output_mw(const SurplusUnit& item) {
+  return item.output_mw + item.governor_mw - item.runback.delivered_mw;
+}
+
 wire::UnitCommand make_command(std::size_t unit, double offset_mw, double held_mw) {
   wire::UnitCommand command;
   command.set_unit(unit);
@@ -52,12 +59,50 @@ void GenerationCut::add_split(double surplus_mw, const DeficitEstimator& estimat
       }
     }
   }
+  split_demand_mw_ = island_.demand_mw;
   add_frame(estimator);
 }
 
 /// From a trip command until every concentrator has seen the open breaker.
 int GenerationCut::get_trip_count() const {
   return readback_count_ + ShedSchedule(options_).get_settling_count();
+}
+
+/// Compares the surplus that the split's size implies with that of the swing equation. Of the units
+/// that are tripping, only `running` counts.
+GenerationCut::DemandError GenerationCut::measure_demand_error(const DeficitEstimator& estimator,
+                                                               const SurplusUnit* running) const {
+  double surplus_mw = -split_demand_mw_;
+  double energy_mw_s = 0;
+  for (const SurplusUnit& item : island_.units) {
+    if (&item == running || !item.is_tripping) {
+      surplus_mw += get_output_mw(item);
+      energy_mw_s += item.unit->get_kinetic_energy_mw_s();
+    }
+  }
+  const SampleIndex now = estimator.get_newest_index();
+  const double fall_hz_per_s = estimator.get_trace()
+                                   .get_means()
+                                   .find_fall_hz_per_s(now - surplus_window_count, now)
+                                   .value_or(0);
+  const double measured_mw = -2 * energy_mw_s / options_.nominal_hz * fall_hz_per_s;
+  return {surplus_mw - measured_mw, swing_error_share * std::abs(measured_mw)};
+}
+
+/// Unmetered generation on the other side, or lines that have reclosed, leave a smaller surplus
+/// than the split's size. No unit is lowered for a surplus that frequency does not show.
+void GenerationCut::correct_demand(const DeficitEstimator& estimator) {
+  const std::deque<PowerStep>& steps = estimator.get_steps();
+  if (island_.units.empty() || steps.empty() ||
+      estimator.get_newest_index() - steps.front().first_index <
+          ShedSchedule(options_).jump_count + surplus_window_count) {
+    return;
+  }
+  const BalanceSample& sample = estimator.get_context().history.back();
+  // An overvoltage hides a part of the surplus, until the exciters have ended it.
+  const double transient_mw = std::max(0.0, sample.loads_mw.sum() - sample.tabled_mw);
+  const DemandError error = measure_demand_error(estimator, nullptr);
+  island_.demand_mw = split_demand_mw_ + std::max(0.0, error.mw - error.margin_mw - transient_mw);
 }
 
 /// A meter that fails after it has passed on a trip shows that trip to no other concentrator. So a
@@ -72,23 +117,7 @@ bool GenerationCut::is_presumed_tripped(const SurplusUnit& item,
   if (now - heard->second < get_trip_count() + surplus_window_count) {
     return true;
   }
-  const auto get_output_mw = [](const SurplusUnit& unit) {
-    return unit.output_mw + unit.governor_mw - unit.runback.delivered_mw;
-  };
-  double surplus_mw = -island_.demand_mw;
-  double energy_mw_s = 0;
-  for (const SurplusUnit& other : island_.units) {
-    if (&other == &item || !other.is_tripping) {
-      surplus_mw += get_output_mw(other);
-      energy_mw_s += other.unit->get_kinetic_energy_mw_s();
-    }
-  }
-  const double fall_hz_per_s = estimator.get_trace()
-                                   .get_means()
-                                   .find_fall_hz_per_s(now - surplus_window_count, now)
-                                   .value_or(0);
-  const double measured_mw = -2 * energy_mw_s / options_.nominal_hz * fall_hz_per_s;
-  const bool is_running = measured_mw > surplus_mw - get_output_mw(item) / 2;
+  const bool is_running = measure_demand_error(estimator, &item).mw < get_output_mw(item) / 2;
   if (is_running) {
     heard_indexes_.erase(heard);
   }
@@ -141,6 +170,7 @@ std::vector<wire::UnitCommand> GenerationCut::plan_commands(const DeficitEstimat
   const SampleIndex now = estimator.get_newest_index();
   const double range_hz = options_.maximum_hz - options_.nominal_hz;
   const SampleIndex slot = (now - split_index_) / readback_count_;
+  correct_demand(estimator);
   if (std::exchange(planned_slot_, slot) != slot &&
       std::ranges::any_of(island_.units, &SurplusUnit::may_run_back)) {
     is_running_back_ |= will_exceed_limit(island_, runback_share * range_hz, options_);

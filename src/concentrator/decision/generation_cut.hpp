@@ -29,8 +29,17 @@ class GenerationCut {
                                                DecisionTurn turn);
 
  private:
+  /// How much more the island consumes than `split_demand_mw_`.
+  struct DemandError {
+    double mw = 0;
+    double margin_mw = 0;  ///< The error of the measurement.
+  };
+
   std::size_t get_index(const SurplusUnit& item) const { return item.unit - grid_->units.data(); }
   int get_trip_count() const;
+  DemandError measure_demand_error(const DeficitEstimator& estimator,
+                                   const SurplusUnit* running) const;
+  void correct_demand(const DeficitEstimator& estimator);
   bool is_presumed_tripped(const SurplusUnit& item, const DeficitEstimator& estimator);
 
   const Grid* grid_;
@@ -41,6 +50,7 @@ class GenerationCut {
   /// By unit: the last sample at which its meter was heard, if a trip may have followed that.
   std::map<std::size_t, SampleIndex> heard_indexes_;
   SampleIndex split_index_ = 0;
+  double split_demand_mw_ = 0;  ///< As the split was sized. `island_` has the corrected demand.
   SampleIndex planned_slot_ = -1;
   bool is_running_back_ = false;
 };

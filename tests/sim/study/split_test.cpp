@@ -60,6 +60,29 @@ INSTANTIATE_TEST_SUITE_P(
         Split{"majority_imports", "day", {"L07", "L22", "L42"}}),
     [](const testing::TestParamInfo<Split>& info) { return info.param.name; });
 
+// The source at Bay may be on either side, so the split's surplus of 1 MW is sized at 4 MW.
+TEST(SplitStudyUnits, NearlyBalancedIslandShedsNothingAndKeepsItsArmedUnits) {
+  Scenario scenario = parse_scenario(fmt::format(R"(seed = 762638
+grid = "{}/examples/small-island"
+duration_s = 18.5
+event = [
+  {{at_s = 2.017, type = "line_trip", line = "East"}},
+  {{at_s = 2.017, type = "line_trip", line = "West"}},
+  {{at_s = 5.105, type = "generation_loss", substation = "Bay", mw = 6.467}},
+])",
+                                                 ZOMARA_SOURCE_DIRECTORY),
+                                     "split.toml");
+  const auto grid = std::make_shared<Grid>(*scenario.grid);
+  for (Unit& unit : grid->units) {
+    unit.control = UnitControl::trip;
+  }
+  scenario.grid = grid;
+  const RunRecord record = run_study(scenario);
+  const Verdict verdict = judge_run(scenario, record);
+  EXPECT_EQ(record.losses.size(), 1) << format_verdict(verdict);
+  EXPECT_EQ(verdict.incidents.at(0).shed_mw, 0) << format_verdict(verdict);
+}
+
 TEST(SplitStudyLinks, ConcentratorsThatFirstHearASplitGridOpenNothing) {
   const Scenario scenario = generate_scenario(Profile::splits, make_base_scenario({}), 903000044);
   const Verdict verdict = judge_run(scenario, run_study(scenario));
