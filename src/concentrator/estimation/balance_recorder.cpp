@@ -43,6 +43,9 @@ Eigen::VectorXd to_vector(const std::vector<float>& values) {
   return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
 }
 
+/// A step of its bus's frequency makes a model swing by up to this share of its rating.
+constexpr double swing_share_per_hz = 2;
+
 }  // namespace
 
 BalanceRecorder::BalanceRecorder(const Grid& grid, const SystemOptions& options)
@@ -146,6 +149,12 @@ bool BalanceRecorder::add_frame(GridFrame frame, bool is_upset) {
     if (const std::size_t bus = to_index(grid_->units[unit].bus);
         sample.is_missing[bus] && frame.is_heard[bus]) {
       sample.units.back().meter.mw = NAN;
+      // The model has followed the bus until its exclusion, and now jumps to the neighbours.
+      if (trace_.is_excluded(bus) && !history_.empty() && !history_.back().is_missing[bus]) {
+        sample.units.back().upset_mw = static_cast<float>(
+            swing_share_per_hz * grid_->units[unit].rating_mva *
+            std::abs(sample.deviations_hz[bus] - history_.back().deviations_hz[bus]));
+      }
     }
   }
   estimate_rigid_response(sample);

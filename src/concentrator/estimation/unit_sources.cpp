@@ -294,7 +294,8 @@ void UnitSources::add_sample(BalanceHistory& history, const Grid& grid, bool is_
     const UnitValues& earlier = (history.size() > 1 ? history.end()[-2] : sample).units[unit];
     values.swing_mw = compute_swing_mw(earlier, values);
     values.upset_mw = std::max<float>(
-        {swing_retention * earlier.upset_mw, is_upset ? fault_error_share * values.swing_mw : 0,
+        {values.upset_mw, swing_retention * earlier.upset_mw,
+         is_upset ? fault_error_share * values.swing_mw : 0,
          follows_gap ? gap_error_share * static_cast<float>(grid.units[unit].rating_mva) : 0});
   }
   for (std::size_t unit = 0; unit < units_.size(); ++unit) {
