@@ -30,6 +30,24 @@ float find_excluded_deviation_hz(const Grid& grid, const FleetTrace& trace, cons
   return lowest_hz;
 }
 
+/// Unmetered generation may be on either side of a nearly balanced split. Such a split is found
+/// late, so the island's swing equation has had time to size it, and may do that more exactly.
+IslandDeficit correct_by_frequency(IslandDeficit deficit, const DeficitEstimator& estimator,
+                                   SampleIndex onset_index, const ShedSchedule& schedule) {
+  constexpr int window_count = count_samples(300ms);
+  constexpr double swing_error_share = 0.2;
+  if (estimator.get_newest_index() - onset_index < window_count + schedule.jump_count) {
+    return deficit;
+  }
+  const double mw = estimator.measure_imbalance_mw(window_count);
+  const PowerEstimate measured{
+      mw, std::hypot(estimator.get_resolution_mw() / 2, swing_error_share * mw)};
+  if (2 * measured.sigma_mw < std::min(deficit.import.sigma_mw, deficit.imbalance.sigma_mw)) {
+    deficit.import = deficit.imbalance = measured;
+  }
+  return deficit;
+}
+
 }  // namespace
 
 IslandMonitor::IslandMonitor(const Grid& whole, const SystemOptions& options,
@@ -83,7 +101,8 @@ void IslandMonitor::add_split(SampleIndex onset_index, const IslandDeficit& defi
   if (!estimator_.has_samples()) {
     return;
   }
-  const auto& [import, imbalance, supply_mw] = deficit;
+  const auto [import, imbalance, supply_mw] =
+      follows_loss ? deficit : correct_by_frequency(deficit, estimator_, onset_index, schedule_);
   const double inertia = estimator_.get_swing_model().get_inertia(estimator_.get_newest_index());
   const double safe_mw = imbalance.mean_mw + schedule_.get_safe_surplus_mw(inertia);
   // An import omits what an unfinished incident has left.
