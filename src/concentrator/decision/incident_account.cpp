@@ -342,7 +342,8 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
                                                estimate_fall_hz_per_s(estimator, *trip)))) {
         released_trips_.insert(trip->index);
       }
-      if (!trip->is_certain && !released_trips_.contains(trip->index)) {
+      if ((!trip->is_certain && !released_trips_.contains(trip->index)) ||
+          may_be_sag(estimator, schedule_, *trip)) {
         uncertain_mw += trip->output.mean_mw;
         continue;
       }

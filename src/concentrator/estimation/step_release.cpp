@@ -19,6 +19,12 @@ constexpr double fast_relief_ratio = 2;
 /// That leaves this long after the jump, beside the phasor filter, the network and the breakers.
 constexpr int fast_relief_count = count_samples(100ms);
 
+/// A sag that passes for a trip lowers the mean voltage by more than this.
+constexpr double min_sag_dip_pu = 0.1;
+
+/// Voltage relief and governors leave the rotors more than this share of a trip that is not shed.
+constexpr double min_rotor_share = 0.4;
+
 /// A resistive fault beside a source changes the flows exactly as the loss of a part of that source
 /// does, and only its clearing shows it. Returns whether `held` has waited for that as long as its
 /// relief can.
@@ -104,6 +110,43 @@ bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip
   return is_urgent && step != estimator.get_steps().end() &&
          step->trip_log_odds >
              (step->follows_fault ? certain_fault_log_odds : certain_trip_log_odds);
+}
+
+bool may_be_sag(const DeficitEstimator& estimator, const ShedSchedule& schedule,
+                const TrippedUnit& trip) {
+  const SampleIndex now = estimator.get_newest_index();
+  const auto step = std::ranges::find(estimator.get_steps(), trip.index, &PowerStep::first_index);
+  const BalanceHistory& history = estimator.get_context().history;
+  const BalanceSample* before = find_by_index(history, trip.before_index);
+  if (!trip.is_inferred || step == estimator.get_steps().end() || step->follows_fault ||
+      before == nullptr || now - trip.index > ShedSchedule::lasting_loss_count) {
+    return false;
+  }
+  double larger_mw = 0;
+  for (const TrippedUnit& other : estimator.get_trips()) {
+    if (other.index == trip.index && std::pair(other.prior_output.mean_mw, other.unit) >
+                                         std::pair(trip.prior_output.mean_mw, trip.unit)) {
+      larger_mw += other.output.mean_mw;
+    }
+  }
+  const Trace& means = estimator.get_trace().get_means();
+  const double dip_pu = means.get_point(trip.before_index).voltage_pu -
+                        means.get_point(std::min(step->last_index + 1, now)).voltage_pu;
+  if (larger_mw == 0 || !(dip_pu > min_sag_dip_pu)) {
+    return false;
+  }
+  const SampleIndex first = now - 2 * schedule.jump_count;
+  if (first < step->last_index) {
+    return true;
+  }
+  // Later openings have not had their whole effect, and their jumps of phase pass for a fall.
+  const double opened_mw =
+      before->tabled_mw -
+      std::ranges::lower_bound(history, first - schedule.jump_count, {}, &BalanceSample::index)
+          ->tabled_mw;
+  return estimator.get_swing_model().get_inertia(now) *
+             means.find_fall_hz_per_s(first, now).value_or(0) <
+         min_rotor_share * (trip.output.mean_mw + std::max(0.0, larger_mw - opened_mw));
 }
 
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
