@@ -343,7 +343,7 @@ IncidentDeficit IncidentAccount::advance_incident(const DeficitEstimator& estima
         released_trips_.insert(trip->index);
       }
       if ((!trip->is_certain && !released_trips_.contains(trip->index)) ||
-          may_be_sag(estimator, schedule_, *trip)) {
+          may_be_imitation(estimator, schedule_, *trip)) {
         uncertain_mw += trip->output.mean_mw;
         continue;
       }

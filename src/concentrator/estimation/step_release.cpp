@@ -1,5 +1,7 @@
 #include "concentrator/estimation/step_release.hpp"
 
+#include <ranges>
+
 namespace zomara {
 namespace {
 
@@ -24,6 +26,12 @@ constexpr double min_sag_dip_pu = 0.1;
 
 /// Voltage relief and governors leave the rotors more than this share of a trip that is not shed.
 constexpr double min_rotor_share = 0.4;
+
+/// The period of the slowest forced oscillation.
+constexpr int max_period_count = count_samples(5s);
+
+/// A trough of an oscillation that is still growing is at most this multiple of the one before.
+constexpr double max_trough_ratio = 2;
 
 /// A resistive fault beside a source changes the flows exactly as the loss of a part of that source
 /// does, and only its clearing shows it. Returns whether `held` has waited for that as long as its
@@ -76,6 +84,66 @@ bool is_unanswered(const DeficitEstimator& estimator, const HeldStep& held) {
              std::min(*last, step.first_index + ShedSchedule::lasting_loss_count));
 }
 
+/// The samples from `first` to `last` at which frequency was lowest and highest.
+std::ranges::minmax_result<SampleIndex> find_extremes(const DeficitEstimator& estimator,
+                                                      SampleIndex first, SampleIndex last) {
+  return std::ranges::minmax(
+      std::views::iota(std::min(first, last), last + 1), {},
+      [&](SampleIndex index) { return estimator.measure_deviation_hz(index); });
+}
+
+/// A large oscillation drives the models out of step, and their errors pass for faults and trips.
+/// Returns whether frequency has stayed within that oscillation's range since `trip`.
+bool may_be_oscillation(const DeficitEstimator& estimator, const ShedSchedule& schedule,
+                        const TrippedUnit& trip) {
+  const auto [trough, crest] =
+      find_extremes(estimator, trip.before_index - max_period_count, trip.before_index);
+  const double trough_hz = -estimator.measure_deviation_hz(trough);
+  const bool oscillates =
+      estimator.has_oscillation() ||
+      std::min(trough_hz, estimator.measure_deviation_hz(crest)) > schedule.low_fall_hz;
+  return oscillates && -estimator.measure_deviation_hz(
+                           find_extremes(estimator, trip.index, estimator.get_newest_index()).min) <
+                           std::min(schedule.hold_fall_hz, max_trough_ratio * trough_hz);
+}
+
+/// On a grid of a few buses, a sag beside one trip has the flows of a further trip. Returns whether
+/// `trip` may be such a sag, and can wait: the shed for the larger trips stops the measured fall.
+bool may_be_sag(const DeficitEstimator& estimator, const ShedSchedule& schedule,
+                const PowerStep& step, const TrippedUnit& trip) {
+  const SampleIndex now = estimator.get_newest_index();
+  const BalanceHistory& history = estimator.get_context().history;
+  const BalanceSample* before = find_by_index(history, trip.before_index);
+  if (before == nullptr || now - trip.index > ShedSchedule::lasting_loss_count) {
+    return false;
+  }
+  double larger_mw = 0;
+  for (const TrippedUnit& other : estimator.get_trips()) {
+    if (other.index == trip.index && std::pair(other.prior_output.mean_mw, other.unit) >
+                                         std::pair(trip.prior_output.mean_mw, trip.unit)) {
+      larger_mw += other.output.mean_mw;
+    }
+  }
+  const Trace& means = estimator.get_trace().get_means();
+  const double dip_pu = means.get_point(trip.before_index).voltage_pu -
+                        means.get_point(std::min(step.last_index + 1, now)).voltage_pu;
+  if (larger_mw == 0 || !(dip_pu > min_sag_dip_pu)) {
+    return false;
+  }
+  const SampleIndex first = now - 2 * schedule.jump_count;
+  if (first < step.last_index) {
+    return true;
+  }
+  // Later openings have not had their whole effect, and their jumps of phase pass for a fall.
+  const double opened_mw =
+      before->tabled_mw -
+      std::ranges::lower_bound(history, first - schedule.jump_count, {}, &BalanceSample::index)
+          ->tabled_mw;
+  return estimator.get_swing_model().get_inertia(now) *
+             means.find_fall_hz_per_s(first, now).value_or(0) <
+         min_rotor_share * (trip.output.mean_mw + std::max(0.0, larger_mw - opened_mw));
+}
+
 }  // namespace
 
 bool is_step_sized(const HeldStep& held) {
@@ -112,41 +180,12 @@ bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip
              (step->follows_fault ? certain_fault_log_odds : certain_trip_log_odds);
 }
 
-bool may_be_sag(const DeficitEstimator& estimator, const ShedSchedule& schedule,
-                const TrippedUnit& trip) {
-  const SampleIndex now = estimator.get_newest_index();
+bool may_be_imitation(const DeficitEstimator& estimator, const ShedSchedule& schedule,
+                      const TrippedUnit& trip) {
   const auto step = std::ranges::find(estimator.get_steps(), trip.index, &PowerStep::first_index);
-  const BalanceHistory& history = estimator.get_context().history;
-  const BalanceSample* before = find_by_index(history, trip.before_index);
-  if (!trip.is_inferred || step == estimator.get_steps().end() || step->follows_fault ||
-      before == nullptr || now - trip.index > ShedSchedule::lasting_loss_count) {
-    return false;
-  }
-  double larger_mw = 0;
-  for (const TrippedUnit& other : estimator.get_trips()) {
-    if (other.index == trip.index && std::pair(other.prior_output.mean_mw, other.unit) >
-                                         std::pair(trip.prior_output.mean_mw, trip.unit)) {
-      larger_mw += other.output.mean_mw;
-    }
-  }
-  const Trace& means = estimator.get_trace().get_means();
-  const double dip_pu = means.get_point(trip.before_index).voltage_pu -
-                        means.get_point(std::min(step->last_index + 1, now)).voltage_pu;
-  if (larger_mw == 0 || !(dip_pu > min_sag_dip_pu)) {
-    return false;
-  }
-  const SampleIndex first = now - 2 * schedule.jump_count;
-  if (first < step->last_index) {
-    return true;
-  }
-  // Later openings have not had their whole effect, and their jumps of phase pass for a fall.
-  const double opened_mw =
-      before->tabled_mw -
-      std::ranges::lower_bound(history, first - schedule.jump_count, {}, &BalanceSample::index)
-          ->tabled_mw;
-  return estimator.get_swing_model().get_inertia(now) *
-             means.find_fall_hz_per_s(first, now).value_or(0) <
-         min_rotor_share * (trip.output.mean_mw + std::max(0.0, larger_mw - opened_mw));
+  return trip.is_inferred && step != estimator.get_steps().end() &&
+         (step->follows_fault ? may_be_oscillation(estimator, schedule, trip)
+                              : may_be_sag(estimator, schedule, *step, trip));
 }
 
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,

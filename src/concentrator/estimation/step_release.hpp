@@ -35,9 +35,9 @@ bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
                       const HeldStep& held, const HeldTotal& total);
 
-/// On a grid of a few buses, a sag beside one trip has the flows of a further trip. Returns whether
-/// `trip` may be such a sag, and can wait: the shed for the larger trips stops the measured fall.
-bool may_be_sag(const DeficitEstimator& estimator, const ShedSchedule& schedule,
-                const TrippedUnit& trip);
+/// Whether a sag or an oscillation explains the inferred `trip` too, however well the flows fit it,
+/// and frequency has not shown it yet.
+bool may_be_imitation(const DeficitEstimator& estimator, const ShedSchedule& schedule,
+                      const TrippedUnit& trip);
 
 }  // namespace zomara
