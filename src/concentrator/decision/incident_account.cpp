@@ -151,7 +151,7 @@ void IncidentAccount::move_released_entries(SampleIndex index, Tally& tally) con
 void IncidentAccount::add_step(const DeficitEstimator& estimator, std::size_t step_index,
                                Tally& tally) const {
   const PowerStep& step = estimator.get_steps()[step_index];
-  double mw = step.size.mean_mw;
+  double mw = step.kind == Kind::split ? step.size.mean_mw : estimate_loss_mw(estimator, step);
   // An island's surplus offsets its later losses.
   if (step.kind == Kind::split) {
     add_loss(step.first_index - 1, step.first_index, mw, tally);

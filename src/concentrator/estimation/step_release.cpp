@@ -33,6 +33,9 @@ constexpr int max_period_count = count_samples(5s);
 /// A trough of an oscillation that is still growing is at most this multiple of the one before.
 constexpr double max_trough_ratio = 2;
 
+/// The model of a tripped unit adds at most this share of the step that its trip leaves.
+constexpr double max_response_share = 0.4;
+
 /// A resistive fault beside a source changes the flows exactly as the loss of a part of that source
 /// does, and only its clearing shows it. Returns whether `held` has waited for that as long as its
 /// relief can.
@@ -186,6 +189,21 @@ bool may_be_imitation(const DeficitEstimator& estimator, const ShedSchedule& sch
   return trip.is_inferred && step != estimator.get_steps().end() &&
          (step->follows_fault ? may_be_oscillation(estimator, schedule, trip)
                               : may_be_sag(estimator, schedule, *step, trip));
+}
+
+double estimate_loss_mw(const DeficitEstimator& estimator, const PowerStep& step) {
+  const double mw = step.size.mean_mw;
+  const BalanceSample* before = find_by_index(estimator.get_context().history, step.before_index);
+  if (step.has_trip || step.follows_fault || before == nullptr ||
+      mw < step.supply_mw + step.size.sigma_mw) {
+    return mw;
+  }
+  double largest_mw = 0;
+  for (const std::uint32_t unit : step.candidates) {
+    const double output_mw = before->units[unit].get_mechanical_mw();
+    largest_mw = output_mw < mw ? std::max(largest_mw, output_mw) : largest_mw;
+  }
+  return largest_mw > (1 - max_response_share) * mw ? largest_mw : mw;
 }
 
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,

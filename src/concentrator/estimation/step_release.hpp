@@ -30,6 +30,10 @@ double estimate_fall_hz_per_s(const DeficitEstimator& estimator, const TrippedUn
 /// `HeldTotal`.
 bool may_release_trip(const DeficitEstimator& estimator, const TrippedUnit& trip, bool is_urgent);
 
+/// The size of `step`. One that no source explains may still be a candidate's trip, plus the
+/// response of its running model. It then counts as that unit's output, until telemetry decides.
+double estimate_loss_mw(const DeficitEstimator& estimator, const PowerStep& step);
+
 /// Whether `held` may be shed now: no fault, switching or oscillation explains it, and it is not
 /// generation that may still return.
 bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& schedule,
