@@ -21,6 +21,9 @@ constexpr double fast_relief_ratio = 2;
 /// That leaves this long after the jump, beside the phasor filter, the network and the breakers.
 constexpr int fast_relief_count = count_samples(100ms);
 
+/// A grid of up to this many buses has too few with no unit for `measure_network_misfit`.
+constexpr std::size_t max_compact_bus_count = 8;
+
 /// A sag that passes for a trip lowers the mean voltage by more than this.
 constexpr double min_sag_dip_pu = 0.1;
 
@@ -111,7 +114,7 @@ bool may_be_oscillation(const DeficitEstimator& estimator, const ShedSchedule& s
 }
 
 /// On a grid of a few buses, a sag beside one trip has the flows of a further trip. Returns whether
-/// `trip` may be such a sag, and can wait: the shed for the larger trips stops the measured fall.
+/// `trip` may be such a sag, and can wait: the shed for the larger trip stops the measured fall.
 bool may_be_sag(const DeficitEstimator& estimator, const ShedSchedule& schedule,
                 const PowerStep& step, const TrippedUnit& trip) {
   const SampleIndex now = estimator.get_newest_index();
@@ -120,17 +123,19 @@ bool may_be_sag(const DeficitEstimator& estimator, const ShedSchedule& schedule,
   if (before == nullptr || now - trip.index > ShedSchedule::lasting_loss_count) {
     return false;
   }
-  double larger_mw = 0;
-  for (const TrippedUnit& other : estimator.get_trips()) {
-    if (other.index == trip.index && std::pair(other.prior_output.mean_mw, other.unit) >
-                                         std::pair(trip.prior_output.mean_mw, trip.unit)) {
-      larger_mw += other.output.mean_mw;
-    }
+  // A sag passes for one trip, so three are real. The larger of two is shed in either case.
+  const std::deque<TrippedUnit>& trips = estimator.get_trips();
+  const auto pair = std::ranges::equal_range(trips, trip.index, {}, &TrippedUnit::index);
+  const TrippedUnit& larger = *std::ranges::max_element(
+      pair, {}, [](const TrippedUnit& item) { return item.prior_output.mean_mw; });
+  if (pair.size() != 2 || larger.unit == trip.unit) {
+    return false;
   }
   const Trace& means = estimator.get_trace().get_means();
   const double dip_pu = means.get_point(trip.before_index).voltage_pu -
                         means.get_point(std::min(step.last_index + 1, now)).voltage_pu;
-  if (larger_mw == 0 || !(dip_pu > min_sag_dip_pu)) {
+  // On a larger grid, the buses with no unit would have shown a sag.
+  if (before->is_missing.size() > max_compact_bus_count || !(dip_pu > min_sag_dip_pu)) {
     return false;
   }
   const SampleIndex first = now - 2 * schedule.jump_count;
@@ -144,7 +149,7 @@ bool may_be_sag(const DeficitEstimator& estimator, const ShedSchedule& schedule,
           ->tabled_mw;
   return estimator.get_swing_model().get_inertia(now) *
              means.find_fall_hz_per_s(first, now).value_or(0) <
-         min_rotor_share * (trip.output.mean_mw + std::max(0.0, larger_mw - opened_mw));
+         min_rotor_share * (trip.output.mean_mw + std::max(0.0, larger.output.mean_mw - opened_mw));
 }
 
 }  // namespace
