@@ -121,4 +121,4 @@ What remains is top-ups below 48.8 Hz that pass the tolerance. In studies the or
 
 On real devices, a gateway's failover silenced two of four substations across a trip, and one frame had a single substation. That frame was dropped, so the step had no flows and no trip,
 and the running model sized 20 MW at 27. In the rig, 70 to 75 of 150 such trips broke a promise, with every version of the estimator. A frame with any reading now bridges a hole of up to two samples, and none of
-the 150 breaks. A sample with no reading at all still has that effect (`small-island-missing-sample-at-trip`).
+the 150 breaks. A sample with no reading at all had that effect until a [later fix](bugs/trip-shed-as-a-larger-step.md).
