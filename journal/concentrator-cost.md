@@ -71,4 +71,4 @@ A limit of 4 for the whole grid was simpler, but relieved seven simultaneous tri
 | A ledger of 32 bytes for each feeder, and a list that ends at the cut | About 2 ms in an incident. The rules sum over all feeders, so it is not cost only |
 | The flows of a hypothesis by superposition | About three times on the solves, for 100 KB more in each sample, and other rounding |
 | A cheaper split | Each side replays 2.5 s of frames through all 500 units, which takes up to 135 ms. Sharing the parent's playback would remove most of it |
-| Build the two sides of a split on two threads | Tried: 115 to 145 ms became 153 to 201, on a busy host. I did not find out why |
+| Build the two sides of a split on two threads | Tried: 115 to 145 ms became 153 to 201, on a busy host. A later attempt gained ([incident-cost.md](incident-cost.md)) |
