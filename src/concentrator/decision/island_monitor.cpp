@@ -42,7 +42,9 @@ IslandDeficit correct_by_frequency(IslandDeficit deficit, const DeficitEstimator
   const double mw = estimator.measure_imbalance_mw(window_count);
   const PowerEstimate measured{
       mw, std::hypot(estimator.get_resolution_mw() / 2, swing_error_share * mw)};
-  if (2 * measured.sigma_mw < std::min(deficit.import.sigma_mw, deficit.imbalance.sigma_mw)) {
+  // Machines that slip poles pass for a late split too, and have a large imbalance.
+  if (std::abs(mw) < 2 * estimator.get_resolution_mw() &&
+      2 * measured.sigma_mw < std::min(deficit.import.sigma_mw, deficit.imbalance.sigma_mw)) {
     deficit.import = deficit.imbalance = measured;
   }
   return deficit;

@@ -46,6 +46,9 @@ Eigen::VectorXd to_vector(const std::vector<float>& values) {
 /// A step of its bus's frequency makes a model swing by up to this share of its rating.
 constexpr double swing_share_per_hz = 2;
 
+/// A machine that follows a drift of frequency supplies less than this share of its rating.
+constexpr double max_steady_swing_share = 0.1;
+
 }  // namespace
 
 BalanceRecorder::BalanceRecorder(const Grid& grid, const SystemOptions& options)
@@ -150,7 +153,10 @@ bool BalanceRecorder::add_frame(GridFrame frame, bool is_upset) {
         sample.is_missing[bus] && frame.is_heard[bus]) {
       sample.units.back().meter.mw = NAN;
       // The model has followed the bus until its exclusion, and now jumps to the neighbours.
-      if (trace_.is_excluded(bus) && !history_.empty() && !history_.back().is_missing[bus]) {
+      // A machine that slips poles is excluded too, but its swing is real.
+      if (trace_.is_excluded(bus) && !history_.empty() && !history_.back().is_missing[bus] &&
+          history_.back().units[unit].swing_mw <
+              max_steady_swing_share * grid_->units[unit].rating_mva) {
         sample.units.back().upset_mw = static_cast<float>(
             swing_share_per_hz * grid_->units[unit].rating_mva *
             std::abs(sample.deviations_hz[bus] - history_.back().deviations_hz[bus]));
