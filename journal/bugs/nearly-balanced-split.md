@@ -17,6 +17,8 @@
   | 20 splits with armed units and a source that is lost later | 17 broken, 6 with a tripped unit | 1, which recovers late; no unit tripped |
   | 50 splits with armed units and up to 9 MW of surplus, for the second fix alone | 17 broken | The same 17 |
 
+- **Failed at first:** The first and third fixes also acted in pole slips, where buses are excluded and splits are found late too. They moved the sizes of about a dozen known collapses,
+  some for the worse. They now need steady machines and a small imbalance. The table was measured before that.
 - **Still open:** A lone station with an import of 1 to 2 MW is not found as an island, so only its fixed stages act.
 - **Cost:** None measured. A split that is found at once is sized and commanded as before.
 - **Tests:** The scenarios `balanced-split-is-shed-late` and `loss-after-balanced-split-is-oversized`, and `SplitStudyUnits.NearlyBalancedIslandShedsNothingAndKeepsItsArmedUnits`.

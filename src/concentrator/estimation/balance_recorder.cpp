@@ -49,6 +49,13 @@ constexpr double swing_share_per_hz = 2;
 /// A machine that follows a drift of frequency supplies less than this share of its rating.
 constexpr double max_steady_swing_share = 0.1;
 
+bool are_units_steady(const BalanceSample& sample, const Grid& grid) {
+  return std::ranges::equal(sample.units, grid.units,
+                            [](const UnitValues& values, const Unit& unit) {
+                              return values.swing_mw < max_steady_swing_share * unit.rating_mva;
+                            });
+}
+
 }  // namespace
 
 BalanceRecorder::BalanceRecorder(const Grid& grid, const SystemOptions& options)
@@ -153,10 +160,9 @@ bool BalanceRecorder::add_frame(GridFrame frame, bool is_upset) {
         sample.is_missing[bus] && frame.is_heard[bus]) {
       sample.units.back().meter.mw = NAN;
       // The model has followed the bus until its exclusion, and now jumps to the neighbours.
-      // A machine that slips poles is excluded too, but its swing is real.
+      // Buses are excluded in a pole slip too, but the swings are then real.
       if (trace_.is_excluded(bus) && !history_.empty() && !history_.back().is_missing[bus] &&
-          history_.back().units[unit].swing_mw <
-              max_steady_swing_share * grid_->units[unit].rating_mva) {
+          are_units_steady(history_.back(), *grid_)) {
         sample.units.back().upset_mw = static_cast<float>(
             swing_share_per_hz * grid_->units[unit].rating_mva *
             std::abs(sample.deviations_hz[bus] - history_.back().deviations_hz[bus]));
