@@ -21,6 +21,6 @@ The AC flows are worse because they depend on the angles before the loss, which 
 
 **Limit.** A silent bus behind a single measured one cannot be told from it. The measured one is chosen.
 
-**Cost.** Two sparse factorizations of the zone for each of the six samples that locate a step.
+**Cost.** One or two sparse factorizations of the zone for each of the six samples that locate a step.
 
 **Tests.** `SourceLoss.IsSizedBesideASilentSubstationWithWeakLines` (113.6% before), `SourceLoss.IsSizedAtASilentSubstationWithWeakLines` and the scenario `loss-beside-silent-substation`.

@@ -103,10 +103,12 @@ std::size_t find_source_bus(const BalanceContext& context, const PowerStep& step
     has_gap[index] = std::any_of(before, context.history.end(), lacks_bus) ? 1 : 0;
   }
   const Matrix susceptances = build_susceptances(context, zone);
-  const Eigen::VectorXd drawn_mw = ZoneReduction(susceptances, is_missing)
-                                       .reduce_powers(std::copysign(1.0, step.size.mean_mw) *
-                                                      compute_drawn_mw(context, *before)(zone));
   const ZoneReduction reduction(susceptances, has_gap);
+  const Eigen::VectorXd by_bus_mw =
+      std::copysign(1.0, step.size.mean_mw) * compute_drawn_mw(context, *before)(zone);
+  const Eigen::VectorXd drawn_mw =
+      is_missing == has_gap ? reduction.reduce_powers(by_bus_mw)
+                            : ZoneReduction(susceptances, is_missing).reduce_powers(by_bus_mw);
   const Eigen::VectorXd products_mw = reduction.interpolate_values(drawn_mw).cwiseMax(0);
   std::vector<Eigen::Index> candidates(size);
   std::iota(candidates.begin(), candidates.end(), 0);
