@@ -33,15 +33,32 @@ absorb the phasors' noise. A first version of the overvoltage term also broke th
 
 The overvoltage term is divided by the squared voltage, like the other flows. The exact formula was worse, at 3.9% of the source against 0.6% at 1,000 substations, probably because the flows before the loss are underestimated too.
 
+## Result
+
+These are fresh `links` seeds from 961000000 in the same harness, with full wiring. "Before" is `9ae34152`. "After" has these three fixes, the two earlier ones and other changes of that day, such as an earlier end of a step's jump.
+The harness has no links, which add about 65 ms in a study, and its cut-off relays never act.
+
+| Substations | Losses | Promise broken | Broken, or relieved after 350 ms | Shed, mean ± standard deviation | Median relief, ms |
+|---|---|---|---|---|---|
+| 400 | 20 | 0 to 0 | 0 to 0 | 101.3% ± 3.3 to 99.9% ± 2.2 | 144 to 142 |
+| 1,000 | 23 | 8 to 1 | 10 to 1 | 108.4% ± 7.2 to 101.5% ± 3.5 | 150 to 143 |
+| 2,000 | 29 | 15 to 2 | 20 to 3 | 111.8% ± 11.4 to 101.5% ± 4.8 | 194 to 147 |
+
+The table omits 16 of 45 losses at 2,000 substations, and 3 of 26 at 1,000. In ten at 2,000 the grid collapses, and so it does under the sweep's oracle; seven are total blackouts.
+The one collapse at 1,000 was not given to the oracle. In the other eight, the source's bus is already 10% off its voltage, or the machines swing apart, before the loss.
+In two such cases of earlier seeds that I traced, the bus had fallen to 0.6 pu by itself, which adds hundreds of MW of line losses.
+
 ## Cost
 
-The fit is two sparse factorizations. It runs twice, and only for a step whose line losses change by over 2.5% of its size.
+The fit is two sparse factorizations, whose time I did not measure apart. It runs twice, and only for a step whose line losses change by over 2.5% of its size.
 
 ## Open
 
-- With no meters the resistance stays unknown.
-- A loss that leaves its bus above about 2.3 pu can still be sized 13% high.
-- At 2,000 substations, about a third of the drawn sources have no stable operating point. Their bus falls to 0.6 pu or slips poles seconds before the loss, with nothing shed.
+- The three broken promises above are losses that leave their bus at 2.3 to 2.7 pu. The line losses then rise at the loss, so the step exceeds the bound of the unmetered supply or looks like a fault.
+  It is held for 0.5 s and shed by 110 to 121%. The oracle holds the two at 2,000 substations. No small grid that I built reaches such a voltage from a stable state.
+- A size that is 6% low leaves less than 90% open until silent load is replaced. That took one loss, which was also held for 0.5 s, to 7.7 s.
+- Of two studies at 1,000 substations, one shed 94% and took 1.1 s. The harness takes 197 ms for that seed, and I did not trace the difference.
+- With no meters the resistance stays unknown (`KnownIssueSourceLoss`).
 
 **Tests.** `SourceLoss.IsSizedThoughTheLinesHaveNearlyTwiceTheAssumedResistance` (87% before), `LineNetwork.OvervoltageDrivesLossesThatNoMeterShows` and
 `SourceLoss.IsLocatedAtOnceThoughItHadLoadedItsLinesHeavily` (255 ms before).
