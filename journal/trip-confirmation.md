@@ -77,6 +77,8 @@ These are whole studies on fresh seeds, in ms. Each ran once, because virtual ti
 | 5 such trips at 400 substations, from seed 931000000 | Not run | 193 to 202 |
 | Seeds 952000005 and 952000032 of `links` at 2,000 substations, before the earlier release of frames | 259 to 270 | 211 and 228 |
 | 30 trips of `relief` with basic wiring, from seed 944000000: median, p90, most | 192, 224, 390 | 177, 192, 207 |
+| 30 of `imitations` with basic wiring, from seed 945000000: broken, and the median of its 12 trips | 0, 185 | 0, 165 |
+| 30 of `short_circuits`, likewise: broken, and false openings | 8, 3 | 8, 3 |
 
 On the built-in grid many of those 20 trips exceed a sixth of the load. They wait for their zone, so the slowest is slower than before. Without that wait all 20 took 191 to 218 ms.
 
