@@ -91,5 +91,12 @@ TEST(TripInference, OpensNothingForALongResistiveFaultAtTheLargestStation) {
   }
 }
 
+TEST(KnownIssueTripInference, FaultAtAFailedStationPassesForItsTrip) {
+  const Verdict verdict = run_with_failed_station(
+      "type = 'short_circuit', substation = 'S15', duration_s = 0.135, resistance_pu = 1.15", "S15",
+      2.75, "night");
+  EXPECT_GT(verdict.false_opening_count, 0U) << "the known issue no longer occurs";
+}
+
 }  // namespace
 }  // namespace zomara
