@@ -13,6 +13,9 @@ that disagreement in 3 of 5 starts, for up to 150 ms:
 | 3.26 s | 1 | true | null, 0 |
 | 3.42 s | 1 | true | 0, 1 |
 
+The command itself showed CI's failure in 1 of 142 starts on 8 cores: coordinator 2 named itself at 1.14 s, and coordinator 0 answered
+with term 0 at 1.18 s. It did not in 101 starts on saturated cores, where a command takes longer than the disagreement.
+
 A view may be 2 s old, so the product is right. No start showed a resignation or a second term.
 
 **Fix.** `waitForLeader` in `web/tests/stand_in.ts` asks each coordinator, and returns the leader that all of them name in one poll.
