@@ -72,4 +72,43 @@ System time of `largest-unit-trip`, beside 32 other studies:
 | 4 cores, so 4 threads | 5, 5 |
 | `allocator_release_to_os_interval_ms=-1`, which is chosen | 5, 6, 7 |
 
-Not tried: `-O2` for all sanitized code.
+## CI at 47 minutes
+
+Processor time was still the limit: about 19,000 core-seconds of tests under AddressSanitizer, 13,000 of clang-tidy, 11,600 of release
+studies and sweeps, and three builds. The figures below are processor times of samples, on a machine that was oversubscribed.
+
+**clang-tidy spent three quarters of its time in system headers**, whose findings it discards. Release 22, which Debian 12 also has, skips them:
+
+| File | Release 14 | Release 22 |
+|---|---|---|
+| `src/coordinator/node/leader.cpp` | 23.0 s | 5.6 s |
+| `tests/coordinator/node/table_test.cpp` | 29.9 s | 8.1 s |
+
+It runs the same 80 checks, and found 26 more cases for them in 979 files. Its 46 newer checks were not tried.
+Dropping the two slowest checks would have saved only a quarter.
+
+**The first guess for the sanitized studies was the training, and it was wrong.** Training is half of a release study, but its libraries are not
+instrumented, so it is 13% of a typical sanitized one, and 1.5% of a blackout. The relays' track filter took 24% and 84%: a check of each
+row keeps a loop from being vectorized. Its two kernels now use explicit vectors, which are still checked, and a study's files are identical.
+
+| One measurement of the filter | Release, AVX2 | Release, SSE2 | AddressSanitizer |
+|---|---|---|---|
+| Loops over rows | 178 ns | 306 ns | 7,100 ns |
+| Vectors, one sum at a time | 179 ns | 390 ns | 1,300 ns |
+| Vectors, all sums at once, which is chosen | 134 ns | 293 ns | 1,400 ns |
+
+Vectors of 8 rows on every processor took 1,010 ns with SSE2. The same change to `apply_map` gained 20% under the sanitizer and lost 30% in the release build, and was dropped.
+
+The rest of that build went from `-Og` to `-O1`, which inlines the operators of `std::chrono` and `std::span`, and takes 6 to 20% longer to compile.
+Both changes together took eight studies, spaced evenly by their cost, from 363 to 256 core-seconds. The longest of them went from 102 to 56.
+
+The store's real-time tests now get 4 cores each in the release build, as they did under the sanitizers.
+
+**These changes should save about 9 minutes, so the aim of 35 is probably still missed.** That is an estimate from the samples. What was left out:
+
+| Idea | Why not |
+|---|---|
+| Share trained models between test processes | The inputs include each seed's loads, and 465 scenario files have 340 seeds. Little more than the two wirings of one file can share, which is at most 90 s of CI. Not built. |
+| One training thread for each test | 14.7 and 18.1 s on one core, against 16.3 and 17.9 s on 15. |
+| Test sources at `-Og` or `-O0` | One file took 23 and 26 s instead of 29, which is about 35 s of CI. |
+| Builds or lint beside real-time tests | The host took 40 to 70% of the time of even the idle cores while this machine was saturated. |
