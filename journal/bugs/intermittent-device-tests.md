@@ -43,3 +43,9 @@ After these it passed 24 of 24 runs.
 
 With no real-time priority, and both tests on the same 2 cores, MixedProtocols passed 6 of 6 and Commissioning 5 of 6. In the
 failure a starved gateway was killed 8 s after the shed, and a failover makes a breaker with no counter unobserved, as intended.
+
+`DevicesRealTime.Goose` once shed 23.3 MW for a loss of 20 MW, in 1 of 3 runs with bursts of competing load that took 25 to 35% of each core.
+Its check of the trip, which two other tests share, pauses the gateway of half of the relays at the loss. It normally sheds 20.4 or 21.5 MW, and allows 22.0.
+In that run one substation's newest sample was 122 ms old, one of its feeders stayed closed, and three later ranks opened. The cause is not known.
+It did not recur in 32 trips under a continuous load of 30%, or in 24 with that substation's stream silent for 60 to 330 ms. Half of each used the programs
+from before the latest changes of the reserve, with the same results.

@@ -59,8 +59,11 @@ async function checkTrip(page: Page, standIn: StandIn) {
   await page.mouse.down({ clickCount: 2 });
   await page.mouse.up({ clickCount: 2 });
   await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
-  const alarms: Schemas["Alarm"][] = standIn.runCommand("alarms").items;
-  expect(alarms.filter((alarm) => alarm.acknowledged_by !== null)).toHaveLength(1);
+  // An acknowledgement ends when its alarm spreads, as to a relay that a busy host delays by 1 s.
+  const commands: Schemas["AuditEntry"][] = standIn.runCommand("audit").items;
+  expect(commands.filter(({ description }) => description.startsWith("Acknowledge"))).toMatchObject(
+    [{ description: "Acknowledge alarm relay_unreachable", accepted: true }],
+  );
 }
 
 async function checkRefusedRestore(page: Page) {
