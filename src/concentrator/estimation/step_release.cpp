@@ -299,13 +299,14 @@ bool may_release_step(const DeficitEstimator& estimator, const ShedSchedule& sch
       (is_located || (age >= schedule.confirmation_count && !step.may_return))) {
     return true;
   }
-  // The openings of a shed can hide the rotors' pickup.
+  // The openings of a shed can hide the rotors' pickup. A step with no bus must exceed two
+  // switchings by its own error.
   return outlasts_fault &&
          ((is_located && exceeds_switching &&
            ((step.has_pickup && has_fallen) || (total.is_shedding && is_measured))) ||
           (has_fallen && ((total.mw > prompt_mw && !outlasts_return) ||
                           (total.is_low && total.mw > estimator.get_resolution_mw()) ||
-                          (outlasts_return && exceeds_two_switchings))));
+                          (outlasts_return && held.mw - step.size.sigma_mw > two_switchings_mw))));
 }
 
 }  // namespace zomara
