@@ -112,3 +112,19 @@ The store's real-time tests now get 4 cores each in the release build, as they d
 | One training thread for each test | 14.7 and 18.1 s on one core, against 16.3 and 17.9 s on 15. |
 | Test sources at `-Og` or `-O0` | One file took 23 and 26 s instead of 29, which is about 35 s of CI. |
 | Builds or lint beside real-time tests | The host took 40 to 70% of the time of even the idle cores while this machine was saturated. |
+
+### Repeated real-time tests
+
+The competing load was a real-time thread on each core, which took 25 to 35% of it in slices of up to 60 ms, for 10 s of every 20.
+A test had 8 cores, as in CI, or 4.
+
+| Tests | Conditions | Passed | Failed |
+|---|---|---|---|
+| Release and browser | The competing load, and up to 13% of steal time | 166 | 1: [an over-shed](bugs/intermittent-device-tests.md) |
+| Release and browser | Up to 70% of steal time, some with the load too | 35 | 3 |
+| Release and browser | No competing load | 12 | 0 |
+| ThreadSanitizer, without the small fleets | Up to 26% of steal time | 79 | 0 |
+| AddressSanitizer at `-O1`, without most of the store's | No competing load | 35 | 0 |
+
+Two of the three were [`cluster.test.ts`](bugs/browser-test-counted-acknowledged-alarms.md). In the third, `statements.test.ts` had 4 cores and 55% of steal time,
+and the browser made three attempts at one click in 20 s. Another 564 unit tests, of the code that uses sockets, threads or processes, passed 3 times each under AddressSanitizer on saturated cores.
