@@ -22,9 +22,18 @@ had saved that. They now wait until a majority has.
 - Refusing to start: the disks do show which log is later.
 
 **Cost.** Two optional keys in member.toml, and one more round of queries before such a founding serves. If a member that was declared lost returns
-with a later log while another stays away, the store needs a second `start-without`, which then loses nothing.
+with a later log while another stays away, the store needs a second `start-without`, which keeps that later log.
 
 `check_store_history.py` demanded `store_rolled_back` after every such command. It now accepts its absence if every confirmed write is still there.
+
+**Regression,** found by an independent tester of this fix. With five members, a lost disk copied the minority's log and then counted as intact. When a
+later log replaced that founding, and its loss mark with it, a confirmed tag was gone with no `store_rolled_back`. A founder now also writes the mark if
+the lost disks and those with a `minority_base` are a majority together (`HistoryRules.CopyOfAMinorityLogIsNoIntactDisk`). The disks do not show which
+of these is a copy, so the alarm can be raised although nothing was lost. Setting `accepts_data_loss` instead was rejected: it also ends a joiner's wait
+for members that may hold later writes.
+
+**Open.** If only the minority's founder is upgraded, it and an earlier build rank its log differently, and each waits for the other at a cold start
+(`KnownIssueHistoryRules`). Upgrading the others ends the wait. Letting it found would bring back the loss.
 
 **Limit.** If an empty or old disk joins the minority first, they are a majority, and serve with a loss mark, as the command asked.
 

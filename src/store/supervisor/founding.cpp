@@ -85,7 +85,7 @@ void write_loss_mark(LocalMember& member, const std::string& mark) {
 void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
                    const StartDecision& decision, std::uint64_t expected_digest) {
   DiskState state = member.disk.get_state();
-  state.has_unmarked_loss |= decision.accepts_data_loss;
+  state.has_unmarked_loss |= decision.accepts_data_loss || decision.marks_data_loss;
   state.history = decision.history;
   // Once sealed, this log outranks the lost ones, even if the member crashes before the mark.
   member.save_disk_state(state);

@@ -119,6 +119,15 @@ bool has_lost_majority(const ClusterView& view) {
   return is_majority_of_disks(list_lost_disks(view).size(), view);
 }
 
+/// A disk with a `minority_base` may be a copy that replaced a lost one.
+bool may_have_lost_majority(const ClusterView& view) {
+  const std::size_t minority_count = count_members(view, [](const MemberStatus& member) {
+    return member.disk_content() == to_index(DiskContent::replica) &&
+           member.history().has_minority_base_term();
+  });
+  return is_majority_of_disks(list_lost_disks(view).size() + minority_count, view);
+}
+
 /// Compares the data after the last entry for which both have a digest, if there is one.
 std::optional<bool> compare_data(const MemberStatus& first, const MemberStatus& second) {
   if (first.disk_content() != second.disk_content() || second.digests().empty()) {
@@ -300,6 +309,7 @@ StartDecision plan_founding(const ClusterView& current, const HistorySelection& 
           .accepts_data_loss = count_disks(view, DiskContent::restored) > 0 ||
                                has_lost_majority(view) || find_sole_holder(view) ||
                                selection.discards_writes,
+          .marks_data_loss = may_have_lost_majority(view),
           .omits_members = !view.lost_members.empty(),
           .history = std::move(history)};
 }

@@ -34,6 +34,9 @@ struct StartDecision {
   std::uint32_t leader_index = 0;
   std::uint64_t term = 0;
   bool accepts_data_loss = false;  ///< The founder may lack confirmed writes.
+  /// Too few disks show that no write is missing, so the founder writes the loss mark, also without
+  /// `accepts_data_loss`.
+  bool marks_data_loss = false;
   bool omits_members = false;
   std::string wait_reason;
   bool has_disk_problem = false;      ///< All are stopped, and none may found a cluster.

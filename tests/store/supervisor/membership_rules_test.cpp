@@ -1,6 +1,7 @@
 #include "store/supervisor/membership_rules.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/core/ids.hpp"
 #include "common/core/random.hpp"
@@ -383,6 +384,28 @@ TEST(HistoryRules, MajorityThatKeptServingOutranksAMinorityThatNeverServed) {
     EXPECT_FALSE(decide_start(1, view, view).accepts_data_loss);
     EXPECT_THAT(find_founders({{founder, empty_disk, make_replica(2, 501)}}), ElementsAre(2));
   }
+}
+
+TEST(HistoryRules, CopyOfAMinorityLogIsNoIntactDisk) {
+  const MemberStatus minority = found_alone(make_replica(2, 500));
+  const MemberStatus later = add_history(make_replica(2, 501), {});
+  // Member 1 lost its disk and copied member 0, so a write on members 1, 3 and 4 is gone.
+  ClusterView view{{minority, minority, later, std::nullopt, std::nullopt}, {3, 4}, 8};
+  ASSERT_THAT(find_founders(view), ElementsAre(2));
+  EXPECT_TRUE(decide_start(2, view, view).marks_data_loss);
+  EXPECT_FALSE(decide_start(2, view, view).accepts_data_loss);
+  view = {{minority, minority, later, later, later}};
+  ASSERT_THAT(find_founders(view), ElementsAre(2));
+  EXPECT_FALSE(decide_start(2, view, view).marks_data_loss);
+}
+
+TEST(KnownIssueHistoryRules, MixedBuildsChooseAFounderAfterAMinorityThatNeverServed) {
+  const MemberStatus earlier_build = make_replica(2, 900);
+  const ClusterView view{{found_alone(make_replica(2, 500)), earlier_build, earlier_build}};
+  // An earlier build reads no history, so it ranks member 0 by its founding's term.
+  ClusterView earlier_view = view;
+  earlier_view.members[0]->clear_history();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_founders(view), find_founders(earlier_view)), "");
 }
 
 TEST(HistoryRules, MinorityThatNeverServedKeepsTheWritesOfItsBase) {
