@@ -55,6 +55,12 @@ wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogR
   }
   merged.MergeFrom(prefers_candidate ? candidate : existing);
   merged.set_reporter(prefers_candidate ? candidate.reporter() : existing.reporter());
+  // The first record that dates the opening has its price, whichever has more detail.
+  if (!existing.has_opened_ns() && !existing.has_command_ns() &&
+      (candidate.has_opened_ns() || candidate.has_command_ns()) &&
+      candidate.has_continuity_price()) {
+    merged.set_continuity_price(candidate.continuity_price());
+  }
   return merged;
 }
 

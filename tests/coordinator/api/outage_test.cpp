@@ -115,6 +115,26 @@ TEST_F(OutageAccounting, LateRecordIsCompensatedAtThePriceOfItsOpening) {
   EXPECT_NEAR(report["total"]["compensation"], 10 * hours, 1e-3);
 }
 
+TEST_F(OutageAccounting, InheritedTripIsCompensatedAtThePriceOfItsOpening) {
+  send_command("/settings", {{"feeders", {"F001"}}, {"continuity_price", 0}});
+  advance_time(20s);
+  const GridTime opening_time = now.grid - 1s;
+  send_command("/settings", {{"feeders", {"F001"}}, {"continuity_price", 1'000}});
+  advance_time(20s);
+  // The restarted relay's record has a cause and no time.
+  wire::Message message;
+  wire::LogRecord& inherited = open_breaker(FeederId{0}, wire::CAUSE_UNKNOWN);
+  wire::LogRecord& witnessed = *message.mutable_log_append()->add_records() = inherited;
+  inherited.set_cause(wire::CAUSE_FALLBACK);
+  advance_time(1s);
+  witnessed.set_reporter(1);
+  witnessed.set_opened_ns(to_nanoseconds(opening_time));
+  send_message(Role::concentrator, message);
+  const Json total = read_report()["total"];
+  EXPECT_GT(total["unserved_mwh"], 0);
+  EXPECT_EQ(total["compensation"], 0);
+}
+
 TEST_F(OutageAccounting, LostTimeIsMissingAndAddsNoMinutes) {
   open_breaker(FeederId{0}, wire::CAUSE_UNKNOWN);
   open_breaker(FeederId{1});
