@@ -16,4 +16,8 @@ presumed-cause.md. Telling the neighbours: they share the host, and so its failu
 **Limits.** A loss of the host's power in those 0.1 s also erases the bus. The survivors then have the same inputs as if the feeder's own protection had
 opened it. Studies do not model the bus's copy, so there the cause stays `unknown`.
 
+**Follow-up,** found by an independent tester. The incident report read the missing command time as 0, and called the table 0.0 s old. The opening's time
+now bounds the age from above. If only that bound exceeds 30 s, or the trip has no time, the promise cannot be judged. `/log` also estimates the load of
+such a trip (`IncidentApi.OpeningTimeBoundsTheTableAgeOfAnInheritedTrip`, `IncidentApi.TableAgeOfAnUndatedTripCannotBeJudged`).
+
 **Tests.** `InheritedTripTest.*`.

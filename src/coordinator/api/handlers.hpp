@@ -40,7 +40,7 @@ HttpResponse get_incident(const ApiRequest& request);
 /// Returns the incident that the path parameter "id" names, or throws status 404.
 const stored::Incident& get_requested_incident(const ApiRequest& request);
 
-/// For a backup trip whose feeder's own relay measured no load: its load in the table of that time.
+/// For an adaptive trip whose feeder's own relay logged no load: its load in that time's table.
 std::optional<double> estimate_lost_load_mw(const CommittedState& state, const LogEntry& entry);
 
 /// Returns the names of the fields of `record` that were lost with its relay.

@@ -89,7 +89,10 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
 }  // namespace
 
 std::optional<double> estimate_lost_load_mw(const CommittedState& state, const LogEntry& entry) {
-  if (entry.record.has_load_mw() || !entry.record.has_command_ns()) {
+  const bool is_dated_trip =
+      entry.record.has_command_ns() ||
+      (entry.record.has_opened_ns() && entry.record.cause() == wire::CAUSE_ADAPTIVE);
+  if (entry.record.has_load_mw() || !is_dated_trip) {
     return std::nullopt;
   }
   const std::optional<OpeningLoad> load = find_opening_load(state.tables, entry);

@@ -135,6 +135,9 @@ PromiseResult judge_frequency(const stored::Incident& incident, const SystemOpti
 PromiseResult judge_table_age(const CommittedState& state, const stored::Incident& incident) {
   const std::vector<CommittedVersion> versions = state.tables.list_versions();
   Duration max_age{};
+  // A trip that a restarted relay logged has no command time. Its opening bounds the table's age.
+  std::optional<Duration> max_age_bound;
+  bool has_undated_trip = false;
   for (const LogEntry* entry : list_incident_openings(state.log, incident)) {
     if (entry->record.cause() != wire::CAUSE_ADAPTIVE) {
       continue;
@@ -145,9 +148,25 @@ PromiseResult judge_table_age(const CommittedState& state, const stored::Inciden
       return {"2 fresh table", PromiseState::unknown,
               fmt::format("The times of version {} are no longer retained.", to_index(version))};
     }
-    max_age = std::max(max_age, to_grid_time(entry->record.command_ns()) - table->measured_time);
+    if (entry->record.has_command_ns()) {
+      max_age = std::max(max_age, to_grid_time(entry->record.command_ns()) - table->measured_time);
+    } else if (entry->record.has_opened_ns()) {
+      max_age_bound = std::max(max_age_bound.value_or(Duration()),
+                               entry->get_opening_time() - table->measured_time);
+    } else {
+      has_undated_trip = true;
+    }
   }
-  return {"2 fresh table", to_state(max_age <= from_seconds(table_max_age_s)),
+  const Duration limit = from_seconds(table_max_age_s);
+  if (max_age <= limit && has_undated_trip) {
+    return {"2 fresh table", PromiseState::unknown, "The time of an adaptive trip was lost."};
+  }
+  if (max_age <= limit && max_age_bound) {
+    return {"2 fresh table", *max_age_bound <= limit ? PromiseState::held : PromiseState::unknown,
+            fmt::format("The oldest table used was at most {:.1f} s old.",
+                        to_seconds(std::max(max_age, *max_age_bound)))};
+  }
+  return {"2 fresh table", to_state(max_age <= limit),
           fmt::format("The oldest table used was {:.1f} s old.", to_seconds(max_age))};
 }
 

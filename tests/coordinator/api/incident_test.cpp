@@ -35,6 +35,28 @@ TEST_F(IncidentApi, EstimatesALostLoadAndAgreesWithTheOverview) {
   EXPECT_THAT(read_report(), HasSubstr("shed about"));
 }
 
+TEST_F(IncidentApi, OpeningTimeBoundsTheTableAgeOfAnInheritedTrip) {
+  simulate_incident();
+  wire::LogRecord& record = open_breaker(FeederId{3});
+  record.clear_command_ns();
+  record.clear_load_mw();
+  advance_time(15s);
+  EXPECT_THAT(
+      read_report(),
+      HasSubstr("<td>2 fresh table</td><td>held</td><td>The oldest table used was at most"));
+  EXPECT_NEAR(read_json("/log?order=newest")["items"][0]["estimated_load_mw"],
+              grid.feeders[3].peak_mw, 1e-3);
+}
+
+TEST_F(IncidentApi, TableAgeOfAnUndatedTripCannotBeJudged) {
+  simulate_incident();
+  wire::LogRecord& record = open_breaker(FeederId{3});
+  record.clear_command_ns();
+  record.clear_opened_ns();
+  advance_time(15s);
+  EXPECT_THAT(read_report(), HasSubstr("<td>2 fresh table</td><td>cannot be judged</td>"));
+}
+
 TEST_F(IncidentApi, WithoutSamplesOfTheTripHasNoNadirAndNoVerdict) {
   is_fleet_connected = false;
   simulate_incident();
