@@ -23,6 +23,9 @@ class FleetMonitor {
   /// `report` is the newest of a relay of this shard.
   void handle_report(GridTime now, const Report& report, bool has_sensor_alarm);
 
+  /// Starts loading what `handle_report` reads for `report`.
+  void prefetch_report(const Report& report) const { merger_.prefetch_feeder(report.feeder); }
+
   /// `reading` has been validated.
   void handle_meter_reading(GridTime now, UnitId unit, const wire::MeterReading& reading);
 

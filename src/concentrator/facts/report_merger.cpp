@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "common/core/median.hpp"
 #include "common/protocol/field.pb.h"
 #include "common/protocol/relay_watch.hpp"
 #include "concentrator/facts/breaker_mask.hpp"
@@ -32,8 +33,8 @@ constexpr double max_peak_ratio = 2.5;
 constexpr Duration max_clock_lag = 60ms;
 
 float select_middle_value(std::span<float> values) {
-  std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+  const float upper = select_median(values);
+  return (std::ranges::max(values.first((values.size() + 1) / 2)) + upper) / 2;
 }
 
 }  // namespace

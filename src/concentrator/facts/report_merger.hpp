@@ -5,6 +5,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
+#include "common/core/prefetch.hpp"
 #include "common/protocol/incident.pb.h"
 #include "common/protocol/report.hpp"
 #include "concentrator/facts/breaker_layout.hpp"
@@ -21,6 +22,9 @@ class ReportMerger {
 
   /// `bus_voltage_pu` is the newest voltage of the relay's bus, or NaN.
   void add_report(const Report& report, bool has_sensor_alarm, float bus_voltage_pu);
+
+  /// Starts loading the record of `feeder`, which `get_bus` and `add_report` read.
+  void prefetch_feeder(FeederId feeder) const { prefetch_line(&relays_[to_index(feeder)]); }
 
   BusId get_bus(FeederId feeder) const { return relays_[to_index(feeder)].bus; }
 

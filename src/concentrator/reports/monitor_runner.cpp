@@ -1,5 +1,6 @@
 #include "concentrator/reports/monitor_runner.hpp"
 
+#include "common/core/prefetch.hpp"
 #include "common/protocol/arena_message.hpp"
 
 namespace zomara {
@@ -61,9 +62,11 @@ void MonitorRunner::handle_slice(GridTime now,
 
 void MonitorRunner::handle_reports(GridTime now, std::vector<AcceptedReport> reports) {
   run_task(now, std::move(reports), [this](GridTime time, const auto& items) {
-    for (const auto& [report, has_sensor_alarm] : items) {
-      monitor_.handle_report(time, report, has_sensor_alarm);
-    }
+    visit_with_prefetch(
+        items, [this](const AcceptedReport& item) { monitor_.prefetch_report(item.report); },
+        [&](const AcceptedReport& item) {
+          monitor_.handle_report(time, item.report, item.has_sensor_alarm);
+        });
   });
 }
 
