@@ -54,6 +54,9 @@ Each entry records a design decision: the problem, every option with its numbers
 
 - [Fitting a substation into a 256 kbit/s link](substation-links.md)
 - [The tail of relief over real links](relief-tail.md)
+- [When a frame is released](frame-release.md)
+- [Confirming a trip sooner](trip-confirmation.md)
+- [Relief beside silent relays](reserved-load.md)
 - [Routing reports and tables through concentrators](report-routing.md)
 - [A concentrator's work, and flat against tree aggregation](aggregation.md)
 - [Bundling datagrams at each relay host](gateway.md)
@@ -119,6 +122,7 @@ Each entry records a design decision: the problem, every option with its numbers
 - [A shared run queue for unprivileged relays](wake-queue.md)
 - [The whole cluster on two cores](two-core-cluster.md)
 - [A concentrator's cost at 2,000 substations](concentrator-cost.md)
+- [A concentrator's cost during an incident](incident-cost.md)
 - [Relief time at 10,000 relays](large-fleet.md)
 - [Models and the estimator on a grid of 2,000 substations](large-grids.md)
 - [Where the time goes at 2,000 substations](full-size.md)

@@ -14,6 +14,7 @@ Each has a cause, a fix and the attempts that failed.
 - [`init` accepted reordered substations without feeders](reordered-buses.md)
 - [`replay` omitted units that were online at 0 MW](replay-omitted-idle-units.md)
 - [`store restore` as root left files that the service could not open](restore-as-root.md)
+- [`store start-without` succeeded although the store did not serve](start-without-not-serving.md)
 - [`store_full` did not clear with 0.5 to 1 GiB in use](space-alarm-never-clears.md)
 - [`store_rolled_back` was missing just after a restore](rollback-alarm-late.md)
 - [`systemctl stop` left nodes running](stop-without-supervisor.md)
@@ -26,6 +27,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A blackout showed a recovery, connected load and faulty sensors](blackout-figures.md)
 - [A breaker closed after its tag was confirmed](tag-before-closing.md)
 - [A brief outage ended a named shed, with no alarm](named-shed-stops.md)
+- [A browser test counted acknowledged alarms, which can be raised again](browser-test-counted-acknowledged-alarms.md)
 - [A browser test expected a feeder to be closed that could have been shed](browser-test-shed-before-blackout.md)
 - [A charging battery's trip is not subtracted from a later loss (open)](charging-battery-trip.md)
 - [A chunked body counted as 2 MiB](chunked-body.md)
@@ -39,6 +41,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A coordinator showed "last known closed" against its own log](missed-opening-shown-closed.md)
 - [A counter's steps invented openings](invented-counter-openings.md)
 - [A crash just after `store_full` cleared stopped the store for good](crash-after-space-alarm.md)
+- [A cut-off follower's webhook alarm never cleared](webhook-alarm-never-clears.md)
 - [A cut-off leader served a wrong shed preview](cut-off-shed-preview.md)
 - [A damaged database spread, or blocked a cold start](damaged-founder.md)
 - [A dead substation with a commanded battery was not found](dead-battery-bus-is-missed.md)
@@ -66,22 +69,29 @@ Each has a cause, a fix and the attempts that failed.
 - [A host that started with a wrong UTC never joined the fleet](wrong-utc-at-start.md)
 - [A host's new DNS name was missing from its certificates](certificate-name.md)
 - [A host's restart lost the counts that a failed disk had not saved](unsaved-counts-in-restart.md)
+- [A large forced oscillation passed for faults and trips](oscillation-passes-for-trips.md)
 - [A large load drop after a correct shed causes an over-frequency](load-drop-after-shed.md)
 - [A late answer changed the next entry](late-answer-resets-form.md)
+- [A late record was compensated at a later price](late-record-price.md)
 - [A leader that could not serve the relays kept leading](unserved-relays.md)
 - [A leader with a wrong UTC stopped the tables for an hour](leader-with-wrong-utc.md)
 - [A leader's damaged snapshot kept a member out for ever](snapshot-crashes-learner.md)
 - [A load step at a trip stored a wrong inertia](load-step-in-a-trip.md)
 - [A local opening just after a trip was taken for its effect](local-opening-after-trip.md)
 - [A log of over 20,000 entries could not be archived](long-log-stuck.md)
+- [A long resistive fault at a power station was shed just as it cleared](long-resistive-fault.md)
 - [A long restore did not survive a restarted leader](long-restore-failover.md)
+- [A loss beside a failed power station passed for its unit's trip](loss-beside-failed-station.md)
 - [A loss during a supply interruption was over-shed](loss-in-supply-interruption.md)
 - [A loss in a forced oscillation was sized wrongly](loss-in-forced-oscillation.md)
+- [A lost source was placed at a silent neighbour, and sized up to 38% too high](source-placed-at-silent-bus.md)
 - [A manual opening counted as automatic once its feeder was ordered again](reordered-manual-opening.md)
 - [A manual shed chose feeders whose protection was ending](ending-protection.md)
 - [A manual shed claimed a crew's opening](stuck-breaker-claimed.md)
 - [A member's own check missed some flipped bits](undetected-bit-flip.md)
 - [A meter's error, or its return in a ramp, passed for a loss](meter-error-passes-for-loss.md)
+- [A minority that never served replaced the majority's writes](minority-history-wins.md)
+- [A nearly balanced split was shed by several times its import, or tripped a healthy unit](nearly-balanced-split.md)
 - [A new restore was answered with another tab's old outcome](request-id-of-another-tab.md)
 - [A person approved her own proposal with an access token that had no name](own-approval-with-nameless-token.md)
 - [A person removed a namesake's tag without its id](namesake-removes-tag.md)
@@ -110,6 +120,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A restore continued through a unit trip](restore-through-unit-trip.md)
 - [A restore in a small island caused its own incident](restore-outruns-units.md)
 - [A restore onto a full disk was dropped, and applied later](restore-on-full-disk.md)
+- [A restore outran a unit that ramped slowly](restore-outruns-slow-ramp.md)
 - [A restore that was later refused superseded an abort](abort-behind-pending-restore.md)
 - [A restore was answered with the next one's outcome](replaced-restore-answer.md)
 - [A restore was refused although it had closed a breaker](refused-restore-closed.md)
@@ -123,6 +134,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A rotating outage voided the field check that it needed](opening-voids-field-check.md)
 - [A round listed only 500 excluded relays, and the others opened beside their replacements](excluded-relays-truncated.md)
 - [A running member served a damaged value](damaged-value-served.md)
+- [A sag beside a trip passed for a second trip](sag-passes-for-second-trip.md)
 - [A scenario with 33 to 64 concentrators crashed its relays](over-32-concentrators.md)
 - [A second `zomara up` deleted a running host's runtime directory](second-supervisor.md)
 - [A second fall ended the 30 s after openings that a field check found](second-fall-skips-hold.md)
@@ -139,6 +151,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A simulation's backup armed real breakers](simulated-backup.md)
 - [A slot cut 30% more than its amount](slot-excess.md)
 - [A slow store made healthy breakers count as failed](slow-store-expired-steps.md)
+- [A source at a weak bus was sized up to 17% wrong, or held for 170 ms](unknown-resistance-missized-source.md)
 - [A split omitted an unmetered source in the smaller island](split-omits-unmetered-source.md)
 - [A split within 2.5 s of a battery's response shed its relief again](split-forgets-battery-relief.md)
 - [A stalled log stopped nodes and the supervisor](stalled-log.md)
@@ -158,6 +171,7 @@ Each has a cause, a fix and the attempts that failed.
 - [A trip released errors of the balance](trip-releases-unanswered-step.md)
 - [A trip soon after a resynchronization was shed in one former island](trip-after-resynchronization.md)
 - [A trip was missed when its output fell before its status](output-before-status.md)
+- [A trip was shed as a step, which includes its own model's response](trip-shed-as-a-larger-step.md)
 - [A trip's report gave the time of the restart as its onset](undated-onset.md)
 - [A unit's second trip replaced its first in the incident](second-trip-of-a-unit.md)
 - [A wrong estimate was shed without limit](estimate-shed-without-limit.md)
@@ -179,6 +193,7 @@ Each has a cause, a fix and the attempts that failed.
 - [An omitted member or a used restore replaced later writes](stale-history-wins.md)
 - [An online upgrade on limited links left the whole fleet on fixed stages](fragments-to-earlier-bus-nodes.md)
 - [An open console kept the coordinators of its sign-in](console-changed-coordinators.md)
+- [An opening lost its cause if its relay died before the record](relay-dies-before-record.md)
 - [An oversized write hung every coordinator](oversized-write.md)
 - [An unrelated setting superseded a delayed line mark](superseded-line-mark.md)
 - [An upgrade from 0.2.0 invented log entries](flags-in-old-relays.md)
@@ -187,11 +202,14 @@ Each has a cause, a fix and the attempts that failed.
 - [Arguments and addresses were misread](misread-arguments.md)
 - [Arming about 480 units stopped every table](armed-units-overflow-table.md)
 - [Breakers with unusable inputs were tripped, and also replaced](unreadable-breaker-tripped.md)
+- [Browser tests read the leader twice, from two coordinators](tests-read-the-leader-twice.md)
 - [Changing the case of a name closed a tagged breaker](renamed-feeder-closes.md)
 - [COMTRADE showed missing samples as 10 Hz above nominal](comtrade-missing-samples.md)
 - [Connections without a token displaced consoles](anonymous-connections.md)
 - [Corrected nameplates were scaled by the old factor](corrected-nameplates.md)
 - [Coverage said `covered` while every relay was on its fixed stage](covered-with-expired-table.md)
+- [Cut-off relays took a rise of the voltage for a fault](voltage-rise-taken-for-a-fault.md)
+- [Cut-off relays topped up a second loss while the fleet replaced them](top-up-races-replacement-for-second-loss.md)
 - [Damage that checksums could not see replaced intact disks](damaged-page-structure.md)
 - [Delayed and repeated commands undid later ones](delayed-commands.md)
 - [Details of an opening were logged under an older count](provisional-count-details.md)
@@ -220,6 +238,7 @@ Each has a cause, a fix and the attempts that failed.
 - [Modbus coil writes](modbus-coil-writes.md)
 - [Moving a substation to another host lost openings](moved-relay-lost-opening.md)
 - [Moving two concentrators at once cut relays off](moved-concentrators.md)
+- [Nothing could be shed for recovery after most of a loss had returned](no-spare-after-partial-return.md)
 - [Old telemetry overrode the measured size](old-telemetry-size.md)
 - [Older data replaced confirmed writes in four recoveries](histories-by-evidence.md)
 - [On a slow link, a substation's frames grew until its relays were unheard](slow-link-frames-diverge.md)
@@ -255,6 +274,7 @@ Each has a cause, a fix and the attempts that failed.
 - [Restore was accepted after an incident that the leader had not seen](unseen-incident.md)
 - [Resumed relays opened beside their replacements](resumed-relays-claim-reservation.md)
 - [Retired feeders counted as healthy relays](retired-feeders-in-budget.md)
+- [Rounds spent the tolerance on feeders of failed substations that could not open alone](rounds-cover-failed-substations.md)
 - [SCADA values that were older than their post over-shed a trip](undated-telemetry.md)
 - [Second shadow interval](second-shadow-interval.md)
 - [Servers that stopped between rounds left the shed short](servers-stop-between-rounds.md)
@@ -265,6 +285,7 @@ Each has a cause, a fix and the attempts that failed.
 - [Successive manual sheds had no interval between their steps](successive-manual-sheds.md)
 - [Summaries with no round stopped relays from deciding](summaries-without-a-round.md)
 - [Telemetry with the wrong sign was accepted](negated-telemetry.md)
+- [The 257th unacknowledged opening lost its details](unacknowledged-openings.md)
 - [The advised repeat of a restore undid a later shed](repeated-command-time.md)
 - [The archive lost the times of onset and command](archive-lost-times.md)
 - [The C37.118 output marked healthy relays as lost](phasor-output-lost-bursts.md)
@@ -279,6 +300,7 @@ Each has a cause, a fix and the attempts that failed.
 - [The feeders of a cancelled rotating outage joined an alarm under an old date](cancelled-outage-alarm-date.md)
 - [The first loads of relays that started late were shed as losses](first-loads-taken-for-losses.md)
 - [The fleet counted cut-off feeders at an old load](silent-loads.md)
+- [The fleet waited a second for relays that had crashed](stopped-relays-are-awaited.md)
 - [The id of a lost tag removed another crew's tag](tag-id-after-rollback.md)
 - [The log was reported complete while every relay was cut off](log-complete-without-relays.md)
 - [The oracle's plant started later than the run's](oracle-started-late.md)
@@ -289,19 +311,23 @@ Each has a cause, a fix and the attempts that failed.
 - [The retirement steps stranded a shed feeder](unsheddable-exclusion.md)
 - [The return of one substation's voltage erased a loss in progress](voltage-return-erases-loss.md)
 - [The settling of frequency after a shed voided a field check](interlock-after-field-check.md)
+- [The size of a loss with no unit grew for seconds](meter-noise-raised-line-losses.md)
 - [The sweep excused failures that the oracle did not share](excused-failures.md)
 - [The systemd unit could not start a host with a non-ASCII name](host-name-in-unit.md)
+- [The trip of a starting unit whose meter had been silent was shed twice](fast-start-with-silent-meter.md)
 - [The upgrade filled the log of closings](upgrade-fills-closings.md)
 - [The upgrade of a server host put its relays on fixed stages](upgrade-of-server-host-with-relays.md)
 - [The verdict, the oracle and the expected failures could each hide a bug](lenient-judges.md)
 - [The voltage rises to 1.6 pu after a large shed (open)](overvoltage-after-large-loss.md)
 - [The voltage rule blacked out the grid after a plain trip](voltage-rule-blacks-out-grid.md)
+- [The webhook dropped an occurrence that recurred within 10 s](webhook-quick-recurrence.md)
 - [The webhook ignored `no_proxy`, and repeated an event that had status 200](webhook-proxy-and-status.md)
 - [ThreadSanitizer reported a race inside gRPC's libupb](tsan-report-in-upb.md)
 - [Three kills of etcd discarded an intact disk](killed-founder.md)
 - [Two feeders could share a Modbus address](shared-modbus-address.md)
 - [Two messages around an archive were wrong](messages-after-archive.md)
 - [Two stale readings of one meter shed a trip a second time](stale-meter-starts-unit.md)
+- [Two switchings of load were shed when noise raised their sum](two-switchings-passed-by-noise.md)
 - [Valid JWTs were refused after a key rotation, or an error at the key set's URL](valid-tokens-refused.md)
 - [With `/dev/shm` full, a healthy host's nodes died at the trip](full-runtime-directory.md)
 - [With real devices, closings and openings had no time](device-movement-times.md)
