@@ -88,7 +88,7 @@ bool describes_island(const Trace& trace, const wire::IncidentSummary& summary, 
   return level_hz.value_or(0) > summary.deviation_hz() - schedule.hold_fall_hz / 2;
 }
 
-bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary, bool is_blocked,
+bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
                    const SystemOptions& options) {
   const ShedSchedule schedule(options);
   const LevelReader reader(trace, schedule);
@@ -97,18 +97,14 @@ bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary, boo
   if (level_hz <= schedule.surplus_hz) {
     return false;
   }
-  const SampleIndex onset = to_sample_index(to_grid_time(summary.round().onset_ns()));
-  // A trip that blocks this bus by undervoltage is in its island, and leaves no later level.
-  const bool is_blocked_since_onset = is_blocked && trace.get_newest_index() >= onset - 1 &&
-                                      trace.get_newest_index() < onset + schedule.jump_count;
-  if (level_hz > options.maximum_hz - options.nominal_hz &&
-      !(is_blocked_since_onset && summary.round().has_unit())) {
+  if (level_hz > options.maximum_hz - options.nominal_hz) {
     return true;
   }
   // Two signals have shown that trip, and a fault or a drop of load can leave any bus high.
   if (summary.round().has_unit()) {
     return false;
   }
+  const SampleIndex onset = to_sample_index(to_grid_time(summary.round().onset_ns()));
   const std::optional<double> onset_hz = reader.find_level_hz(onset - 1);
   // A line fault raises every bus, so this also needs one that is low. A bus that was high before
   // the loss continues its swing until the fall reaches it, so the rise must be new.

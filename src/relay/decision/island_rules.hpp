@@ -18,7 +18,7 @@ bool describes_island(const Trace& trace, const wire::IncidentSummary& summary, 
 ///
 /// A high frequency alone shows nothing: it also follows a line fault, a drop of load or a shed,
 /// and a relay that refused a round then would break the order.
-bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary, bool is_blocked,
+bool shows_surplus(const Trace& trace, const wire::IncidentSummary& summary,
                    const SystemOptions& options);
 
 }  // namespace zomara

@@ -207,8 +207,7 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
     state.connection.record_summary(now.grid, summary.deviation_hz());
   }
   if (!state.is_adaptive() || !(status.has_live_round || status.has_missed_round) ||
-      shows_surplus(state.disturbances.get_trace(), summary,
-                    state.quality == SampleQuality::blocked, state.settings.options)) {
+      shows_surplus(state.disturbances.get_trace(), summary, state.settings.options)) {
     return;
   }
   if (status.has_live_round) {

@@ -25,7 +25,7 @@ class SurplusRuleTest : public testing::Test {
     wire::IncidentSummary summary;
     summary.set_deviation_hz(lowest_deviation_hz);
     summary.mutable_round()->set_onset_ns(to_nanoseconds(to_sample_time(index) - onset_age));
-    return shows_surplus(trace, summary, false, {});
+    return shows_surplus(trace, summary, {});
   }
 
   Trace trace;
@@ -66,17 +66,6 @@ TEST_F(SurplusRuleTest, RefusesAfterItsIslandHasCollapsedByOverFrequency) {
   EXPECT_TRUE(refuses_round(100ms, 0));
 }
 
-TEST_F(SurplusRuleTest, FollowsAUnitTripThatBlocksItAboveTheMaximum) {
-  append_ramp(1s, 2.2);
-  wire::IncidentSummary summary;
-  summary.mutable_round()->set_unit(4);
-  summary.mutable_round()->set_onset_ns(to_nanoseconds(to_sample_time(index)));
-  EXPECT_FALSE(shows_surplus(trace, summary, true, {}));
-  EXPECT_TRUE(shows_surplus(trace, summary, false, {}));
-  summary.mutable_round()->set_onset_ns(to_nanoseconds(to_sample_time(index) + 3s));
-  EXPECT_TRUE(shows_surplus(trace, summary, true, {}));
-}
-
 TEST_F(SurplusRuleTest, FollowsWhileALineFaultHasRaisedEveryBus) {
   append_jump(0.8);
   append_ramp(200ms, 1.5);
@@ -103,11 +92,11 @@ TEST_F(SurplusRuleTest, FollowsAUnitTripAfterALoadDropThatEveryBusShows) {
   wire::IncidentSummary summary;
   summary.set_deviation_hz(0.3F);
   summary.mutable_round()->set_onset_ns(to_nanoseconds(to_sample_time(index) - 40ms));
-  EXPECT_TRUE(shows_surplus(trace, summary, false, {}));
+  EXPECT_TRUE(shows_surplus(trace, summary, {}));
   summary.mutable_round()->set_unit(4);
-  EXPECT_FALSE(shows_surplus(trace, summary, false, {}));
+  EXPECT_FALSE(shows_surplus(trace, summary, {}));
   summary.set_deviation_hz(-0.1F);  // As in the swing after a fault.
-  EXPECT_FALSE(shows_surplus(trace, summary, false, {}));
+  EXPECT_FALSE(shows_surplus(trace, summary, {}));
 }
 
 TEST_F(SurplusRuleTest, FollowsACompletionInTheOvershootOfAShed) {
