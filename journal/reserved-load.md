@@ -46,7 +46,7 @@ The two changes were not measured apart on `relief`. The exclusion alone explain
 prevent relief. The sweeps of the built-in grid were made before the last restrictions of the exclusion, below. Afterward, and with the newer estimator, the three fresh cases that had gained took 196, 299 and 509 ms, and the five of the first table 221, 252, 261, 617 and 835.
 
 **Cost.** Reserved load now mostly opens, so the amount is nearer to its limit. The slow cases of `relief` shed 97 to 105%, where they had shed 98 to 101%.
-Some scenarios that already failed now fail by more. `two-trips-in-deep-fault` lost a unit before, and now blacks out; that is due to these changes, and was not traced. `trip-after-held-loss`, which also collapses, sheds more.
+Some scenarios that already failed now fail by more. `two-trips-in-deep-fault` lost four units before, and now blacks out; see [margins-after-faster-relief.md](margins-after-faster-relief.md). `trip-after-held-loss`, which also collapses, sheds more.
 
 ## What failed
 
