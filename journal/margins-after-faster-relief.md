@@ -22,5 +22,6 @@ Each was bisected from `9ae34152`, and then rerun with other values of `seed`, w
 ## What failed
 
 "Follow a trip's round while it blocks a relay above the maximum frequency" was committed and reverted. In the first study every relay then opened in order, but the grid still collapsed.
-Of 97 studies of splits and over-frequency, it changed only ones that collapse, and prevented no collapse. Four lost all their inversions and three had fewer.
+Of 97 studies of splits and over-frequency, one exposed [a crash](bugs/gap-location-read-a-missing-sample.md).
+It changed only ones that collapse, and prevented no collapse. Four lost all their inversions and three had fewer.
 But `large-generation-returns` gained 90 inversions, and `line-trip-slips-poles` an over-shed of 11 MW, both with full wiring.

@@ -218,6 +218,10 @@ Eigen::VectorXd remove_open_line_flows(const BalanceContext& context, const BusR
 
 std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, SampleIndex before,
                                               double mw) {
+  const BalanceSample* start = find_by_index(context.history, before);
+  if (start == nullptr) {
+    return std::nullopt;
+  }
   const auto compute_drawn_mvar = [&](const BalanceSample& sample, Eigen::Index bus,
                                       double source_mw) -> Eigen::VectorXd {
     Eigen::VectorXcd injections_mva = sum_injections_mva(context, sample);
@@ -227,12 +231,11 @@ std::optional<std::size_t> locate_by_voltages(const BalanceContext& context, Sam
     return (injections_mva - context.network.compute_exports_mva(angles_rad, sample.voltages_pu))
         .imag();
   };
-  const BalanceSample& start = *find_by_index(context.history, before);
   const BalanceSample& end = context.history.back();
   const Eigen::VectorXd weights = mask_modelled_buses(context);
   const Eigen::VectorXd end_mvar = compute_drawn_mvar(end, 0, 0);
   const auto compute_changes_mvar = [&](Eigen::Index bus, double source_mw) -> Eigen::VectorXd {
-    return (end_mvar - compute_drawn_mvar(start, bus, source_mw)).cwiseProduct(weights);
+    return (end_mvar - compute_drawn_mvar(*start, bus, source_mw)).cwiseProduct(weights);
   };
   Eigen::VectorXd unexplained_mvar = compute_changes_mvar(0, 0);
   // A Cauchy distribution, because a tap changer leaves far more at a few buses.
