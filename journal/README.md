@@ -57,6 +57,7 @@ Each entry records a design decision: the problem, every option with its numbers
 - [When a frame is released](frame-release.md)
 - [Confirming a trip sooner](trip-confirmation.md)
 - [Relief beside silent relays](reserved-load.md)
+- [Five studies that became worse with faster relief](margins-after-faster-relief.md)
 - [Routing reports and tables through concentrators](report-routing.md)
 - [A concentrator's work, and flat against tree aggregation](aggregation.md)
 - [Bundling datagrams at each relay host](gateway.md)

@@ -232,6 +232,7 @@ Each has a cause, a fix and the attempts that failed.
 - [Lists and messages ignored field checks](field-check-statements.md)
 - [Load before trip](load-before-trip.md)
 - [Load switching in a forced oscillation opened feeders](switching-in-oscillation.md)
+- [Locating a loss in a gap crashed the concentrator](gap-location-read-a-missing-sample.md)
 - [Losses with an unreported line outage](unreported-line-outage.md)
 - [Lost operations were logged again too late](slow-recovery-of-lost-records.md)
 - [Manual shed exceeded its request](late-manual-openings.md)
