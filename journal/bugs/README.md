@@ -222,6 +222,7 @@ Each has a cause, a fix and the attempts that failed.
 - [Fixed stages add to an adaptive shed](stages-add-to-an-adaptive-shed.md)
 - [Fixed stages opened together after a gap in every relay's samples](stages-resume-together.md)
 - [Followers showed an acknowledged alarm as unacknowledged during a restore](acknowledgement-during-restore.md)
+- [g++ 12 inverted a comparison of two bits](compiler-inverts-bit-comparison.md)
 - [Gateway lost counts](gateway-lost-counts.md)
 - [IEC 104 lost a line's state that it had confirmed](iec104-line-state-lost.md)
 - [Imports lost load or were refused](matpower-load-mismatch.md)

@@ -237,13 +237,16 @@ GridFrame FrameBuilder::build_frame(const Slot& slot, const ShedLedger& ledger) 
     }
     const bool was_unheard = taken_index_ != 0 && state.index == slot.index &&
                              taken_index_ - previous.index > max_missed_count;
+    // At -O1, g++ 12 inverts a comparison of two `has_breaker` results, so this compares masks.
+    const std::uint64_t reread_breakers =
+        was_unheard ? state.open_breakers ^ previous.open_breakers : 0;
     Reread reread{previous.index, slot.index};
     float tabled_mw = frame.tabled_mw[to_index(substation.bus)];
     for (std::size_t breaker = 0; breaker < feeders.size(); ++breaker) {
       const float load_mw = ledger.get_load_mw(feeders[breaker]);
       const bool is_open = has_breaker(state.open_breakers, breaker);
       tabled_mw += is_open ? 0 : load_mw;
-      if (was_unheard && is_open != has_breaker(previous.open_breakers, breaker)) {
+      if (has_breaker(reread_breakers, breaker)) {
         reread.mw += is_open ? load_mw : -load_mw;
       }
     }
