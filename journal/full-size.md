@@ -97,9 +97,9 @@ Twenty were unit trips. Relief took 202 to 576 ms, and **323 at the median: 2.2 
 The other three scenarios lost 1.9 to 2.8 GW with no unit at one bus. **All three shed a wrong amount:** 88%, 117% and 124%. Both over-sheds came from a late round, at 4.3 and 6.9 s.
 
 I first put that down to the stalls, which was wrong. A study of the third, seed 911000022, sheds 135% with no stall, and four cut-off relays stay closed in it too. Its first round is sized at 1,550 MW for 2,182 MW, and
-one at 4.1 s at 2,900 MW, so the estimate itself is wrong. The cause was not traced. Twenty losses of 300 to 1,100 MW on a lattice of 400 buses were shed by at most 111%, so there is no quick test yet.
+one at 4.1 s at 2,900 MW, so the estimate itself is wrong. The cause was [traced later](bugs/source-placed-at-silent-bus.md). Twenty losses of 300 to 1,100 MW on a lattice of 400 buses were shed by at most 111%, so there is no quick test yet.
 
-## What stands in the way
+## What stood in the way after the first series
 
 - **The round waits for reports.** A tenth of them are 100 ms old or more on arrival, against 20 ms of network. Ignoring the slowest 2% of substations does not help when one stalled machine holds 5% of them.
 - **The test's hosts.** With 1,000 relays on seven cores, a sample's wakes take over 4 ms, which turns on batching. A host for each substation would not batch, but needs a plant that can send to 2,000 hosts.
@@ -117,3 +117,85 @@ The 800 bus nodes used 23 cores, against 8.5 for the 3,983 relays, which led to 
 - With hosts of 50 substations, which need not batch, what are the slowest of 30 trips?
 - What does virtual time give at this size, where links have their rate and nothing stalls? 100 studies of 3.6 GB take ten core-hours.
 - Where does each promise first break at 5,000 substations, at 64 kbit/s, and with a second loss?
+
+## Method of the second series
+
+The grid is `generate_island.py 2000 --seed 905002000`. There are 39 virtual machines of 8 cores: the plant, three with a coordinator and a store member, three concentrators, and 32 with about 62 substations each.
+They were the steadiest of 45, and allowed real-time priority. The network, the scenarios and the temporary probes are as before, so links again have no enforced rate. Studies give the figure with that rate.
+The two tables are from two sets of machines, whose speeds can differ, and from different seeds. Studies of equal seeds separate the code's gain from that.
+
+**The limit is 127 ms at the median and 137 at worst.** The first sample comes 0 to 20 ms after a trip, the network takes 20 ms each way, and 90% of the breakers travel within 77 ms.
+The first series counted two samples, but one is enough if it holds much of the trip.
+
+## The table before and after
+
+Before is `9ae3415`, with 7 unit trips from seed 952000000. After is `d2e400c`, with 33 from seed 956000000. Each cell is the median over the trips, in ms from the trip: half, 90% and the last.
+
+| Phase | Before | After | Limit | Why the last were last |
+|---|---|---|---|---|
+| The deciding sample is taken | 17 | 21 | 10 | A sample that holds under about 7 ms of the trip often cannot confirm it |
+| Each host has it | 23, 24, 28 | 26, 26, 29 | 10 | The plant sends to the hosts in turn |
+| Its readings are at the concentrator (56%, 89% and 98% of the live ones) | 57, 63, 87 | 55, 63, 68 | 30 | A slower machine: the hypervisor stalled one host in most trips |
+| The frame is released | 107 | 81 | 30 | Waiting for others: the failed tenth never arrives |
+| The round has left | 119 | 88 | 30 | Computing |
+| Each host has the round | 140, 140, 141 | 110, 111, 116 | 50 | A stalled machine |
+| Each breaker is commanded | 148, 152, 1,011 | 115, 120, 1,010 | 50 | A fault: cut-off relays act alone at 1 s |
+| Each breaker is open | 213, 226, 1,089 | 181, 193, 1,083 | 127 | The same |
+| Each opening is in the log | 344, 367, 10,468 | 287, 299, 10,441 | | A fault: cut-off substations report when they are healed |
+| **Relief: median, slowest** | **227, 344** | **193, 276** | **127, 137** | |
+
+So the median is 1.5 times the limit, and the slowest twice. 19 of the 33 trips took at most 200 ms, and all shed 97.8 to 103.3%.
+One broke the order, in a top-up 3.4 s after the trip, which I did not trace. An independent checker agreed with the verdict of all 37 records.
+
+| Until 90% were commanded | Computing | Sending and waking | Disk | Stolen | Waiting |
+|---|---|---|---|---|---|
+| Field machines, before | 14% | 13%, as kernel time | 0% | 2%; 34% on the worst | 71%, for the next sample or the round |
+| Field machines, after | 14% | 14% | 0% | 3%; 27% on the worst | 68% |
+| The deciding concentrator's main thread, before and after | 43% and 38%, with its sending | | 0% | Not separated | The rest, for reports |
+| Its decision thread, in steps of over 1 ms | 32% and 19% | | 0% | Not separated | The rest, for a frame |
+
+Machines mostly waited, so the first change was to the coordination.
+
+| Change | Its own gain at this size |
+|---|---|
+| [Release an urgent frame at a quorum](frame-release.md) | The median of studies fell from 187 to 175 ms. From the 98% arrival to the release, real runs fell from 20 to 13 ms |
+| [Confirm a trip at a failed station by its Mvar](trip-confirmation.md) | Eight such studies took 196 to 213 ms, from 259 to 274. About 15 ms of that is the frame's |
+| [A cheaper deciding step](incident-cost.md) | 12 to 7 ms on real processes, from the frame to the round |
+| [Sizing a source at a weak bus](bugs/unknown-resistance-missized-source.md) | With ideal relays, 2 of 29 losses with no unit broke, from 15 |
+
+On the same 49 studies, the 41 unit trips took 178 ms at the median and 216 at most, from 187 and 274. One trip got slower, from 196 to 216 ms, and one by 9 ms.
+
+### Against `9bd5127`
+
+| Case | `9bd5127` | `d2e400c` |
+|---|---|---|
+| Real processes, 2,000 substations | 1,077 of 20,096 relays were armed after 60 s, in its one run | Armed in 14 to 26 s, in 37 runs |
+| Real processes, 400 substations on 8 hosts; three alternating pairs of runs, all promises held | 200, 194; 197, 184; 174, 194 | 160, 178; 152, 163; 166, 181 |
+| Studies, 2,000 substations, from seeds 956000000, 956100000 and 956200000: unit trips | 14 of 17 broke the order. 205 to 316 ms | None of 90 broke. Median 188; the slowest of each set 207, 215 and 210 |
+
+The earlier build finished only seven studies of each set.
+
+### Studies against real processes
+
+Their medians agree, at 188 and 193 ms, but for different reasons. A study pays 13 to 20 ms for the links' rate, and nothing for computing.
+A real run pays no rate, but 5 ms for the plant's fan-out, about 10 for 625 relays on 7 cores, 7 for the decision, and 9 for waking the relays. Only real runs have stalls, which make their tail.
+
+## Past the target
+
+| Push | Where it first breaks |
+|---|---|
+| A loss of about 2 GW with no unit, at one bus | 7 of 11 studies broke. Four collapse under the oracle too, and one opened feeders in the warm-up. In two, a cut-off relay stayed closed. The other four took 203 to 220 ms. Real runs: 233 and 234 ms, and two of those collapses |
+| A second loss 2 s later, on unlimited links | 3 of 7 studies collapsed, and one shed 111%. Each had a loss of that kind |
+| 64 kbit/s | 395 to 532 ms. The order broke in 3 of 7 studies before the last changes, and in 1 after |
+| Tenfold reports, uneven load ramps, a server of each role lost at the trip | They are part of the scenarios above |
+| Basic wiring, before the last changes | Three trips took 267 to 276 ms. Three of four other losses broke, and one collapsed |
+| 5,000 substations and 625 units, real processes on the same machines | Under a sixth of the relays were armed after 60 s. A concentrator's main thread and its network tunnel each used a whole core, as did two threads of each coordinator. Readings were 0.7 s late |
+| The same in studies, at 256 kbit/s | No relay was armed after 60 s, in 4 of 4. I did not trace that. With unlimited links a study does run |
+
+## What stands in the way
+
+- **The first sample.** 16 of the 33 real trips were decided by a sample later than 21 ms. A trip needs its meter and the flows at its bus, and the phasor filter takes 40 ms to show the whole jump.
+- **A trip whose substation fails** needs one whole sample after that jump, so it takes 196 to 216 ms in studies. Deciding sooner shed resistive faults.
+- **Stalls.** The trips of 228, 236 and 238 ms had their sample by 24 ms, and their frame only at 111 to 124. A stall takes the quorum, or raises the usual delay.
+- **The test's hosts and links.** No run has had a host for each of 2,000 substations, or an enforced link rate.
+- **The concentrator's sample** is 12 to 20 ms at p99 in an incident, against a target of 10.
