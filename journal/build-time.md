@@ -104,7 +104,8 @@ Both changes together took eight studies, spaced evenly by their cost, from 363 
 
 The store's real-time tests now get 4 cores each in the release build, as they did under the sanitizers.
 
-**These changes should save about 9 minutes, so the aim of 35 is probably still missed.** That is an estimate from the samples. What was left out:
+**CI now takes about 41 minutes, so the aim of 35 is missed.** From a clean clone, the builds, lint and AddressSanitizer's unit tests took 1,284 s, of which those tests took 907.
+The other steps took 1,171 s in a second run. `-O1` also exposed [a fault of the compiler](bugs/compiler-inverts-bit-comparison.md). What was left out:
 
 | Idea | Why not |
 |---|---|

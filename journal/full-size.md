@@ -159,7 +159,7 @@ Machines mostly waited, so the first change was to the coordination.
 | Change | Its own gain at this size |
 |---|---|
 | [Release an urgent frame at a quorum](frame-release.md) | The median of studies fell from 187 to 175 ms. From the 98% arrival to the release, real runs fell from 20 to 13 ms |
-| [Confirm a trip at a failed station by its Mvar](trip-confirmation.md) | Eight such studies took 196 to 213 ms, from 259 to 274. About 15 ms of that is the frame's |
+| [Confirm a trip at a failed station by its Mvar](trip-confirmation.md) | Nine such studies took 196 to 213 ms, from 259 to 274. About 15 ms of that is the frame's |
 | [A cheaper deciding step](incident-cost.md) | 12 to 7 ms on real processes, from the frame to the round |
 | [Sizing a source at a weak bus](bugs/unknown-resistance-missized-source.md) | With ideal relays, 2 of 29 losses with no unit broke, from 15 |
 
@@ -177,7 +177,7 @@ The earlier build finished only seven studies of each set.
 
 ### Studies against real processes
 
-Their medians agree, at 188 and 193 ms, but for different reasons. A study pays 13 to 20 ms for the links' rate, and nothing for computing.
+Their medians agree, at 188 and 193 ms, but for different reasons. A study pays about 18 ms for the links' rate, and nothing for computing.
 A real run pays no rate, but 5 ms for the plant's fan-out, about 10 for 625 relays on 7 cores, 7 for the decision, and 9 for waking the relays. Only real runs have stalls, which make their tail.
 
 ## Past the target
@@ -189,13 +189,13 @@ A real run pays no rate, but 5 ms for the plant's fan-out, about 10 for 625 rela
 | 64 kbit/s | 395 to 532 ms. The order broke in 3 of 7 studies before the last changes, and in 1 after |
 | Tenfold reports, uneven load ramps, a server of each role lost at the trip | They are part of the scenarios above |
 | Basic wiring, before the last changes | Three trips took 267 to 276 ms. Three of four other losses broke, and one collapsed |
-| 5,000 substations and 625 units, real processes on the same machines | Under a sixth of the relays were armed after 60 s. A concentrator's main thread and its network tunnel each used a whole core, as did two threads of each coordinator. Readings were 0.7 s late |
+| 5,000 substations and 625 units, real processes on the same machines | Under a sixth of the relays were armed after 60 s. One thread of a concentrator and its network tunnel each used a whole core, as did two threads of each coordinator. Readings were 0.7 s late |
 | The same in studies, at 256 kbit/s | No relay was armed after 60 s, in 4 of 4. I did not trace that. With unlimited links a study does run |
 
 ## What stands in the way
 
 - **The first sample.** 16 of the 33 real trips were decided by a sample later than 21 ms. A trip needs its meter and the flows at its bus, and the phasor filter takes 40 ms to show the whole jump.
-- **A trip whose substation fails** needs one whole sample after that jump, so it takes 196 to 216 ms in studies. Deciding sooner shed resistive faults.
+- **A trip whose substation fails** needs one whole sample after that jump, so it takes 196 to 213 ms in studies. Deciding sooner shed resistive faults.
 - **Stalls.** The trips of 228, 236 and 238 ms had their sample by 24 ms, and their frame only at 111 to 124. A stall takes the quorum, or raises the usual delay.
 - **The test's hosts and links.** No run has had a host for each of 2,000 substations, or an enforced link rate.
 - **The concentrator's sample** is 12 to 20 ms at p99 in an incident, against a target of 10.
